@@ -34,7 +34,7 @@ stock sockets, and their cost was not measured.
   constraint keeps it from signing for the control store, whose peer port checks for that name.
 
 The price is that a node's key can sign for any other name, so `ca.crt` must not go into a general trust
-store. With only `ca.crt` and the token, these connected to a loopback address or `localhost`: `redis-cli`,
+store. [Lists of hosts](bugs/gateway-key-signs-for-any-host.md) came later, and limit that. With only `ca.crt` and the token, these connected to a loopback address or `localhost`: `redis-cli`,
 go-redis, python3-redis 4.3.4 with its name check on, ioredis, node-redis, curl and `openssl -x509_strict`.
 
 ## Tokens in a file

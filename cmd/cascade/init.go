@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"text/tabwriter"
 
@@ -21,18 +22,35 @@ func masterFlag(cmd *cobra.Command) *auth.Master {
 	return master
 }
 
+// reachFlags are the hosts of a command that makes servers' keys.
+func reachFlags(cmd *cobra.Command, reach *auth.Reach) {
+	cmd.Flags().StringSliceVar((*[]string)(&reach.Nodes), "node-hosts", nil,
+		"`list` of the domains, IP addresses and networks by which clients reach nodes; the nodes' key signs for no others")
+	cmd.Flags().StringSliceVar((*[]string)(&reach.Gateways), "gateway-hosts", nil,
+		"the same `list` for gateways and archivers, or localhost if there are none")
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		if !reach.Limited() && (cmd.Flags().Changed("node-hosts") || cmd.Flags().Changed("gateway-hosts")) {
+			return errors.New("--node-hosts and --gateway-hosts must not be empty")
+		}
+		return nil
+	}
+}
+
 func newInitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Make a cluster's credentials",
 		Long: `Make everything that a cluster needs beyond loopback: a certificate authority,
 credentials for any number of nodes, control members and gateways, and three clients' tokens.
-It needs no host names, prints no secret and never overwrites.`,
+It needs no host names, prints no secret and never overwrites. Without
+--node-hosts and --gateway-hosts, the keys of both can sign for any host.`,
 		Args: cobra.NoArgs,
 	}
 	master := masterFlag(cmd)
+	var reach auth.Reach
+	reachFlags(cmd, &reach)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := master.Init(); err != nil {
+		if err := master.InitFor(reach); err != nil {
 			return err
 		}
 		w := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
@@ -44,6 +62,9 @@ It needs no host names, prints no secret and never overwrites.`,
 			fmt.Fprintf(w, "  %s\t%s clients\n", master.Client(access.String()), access)
 		}
 		fmt.Fprintf(w, "Keep %s itself off the servers. \"cascade token\" and \"cascade cert\" need it.\n", *master)
+		if !reach.Limited() {
+			fmt.Fprintln(w, `The keys of nodes and gateways can sign for any host. To limit them, give "cascade cert renew" --node-hosts and --gateway-hosts.`)
+		}
 		return w.Flush()
 	}
 	return cmd

@@ -68,9 +68,11 @@ func newCertCommand() *cobra.Command {
 		`Change the certificates in the folder that "cascade init" made. Servers and Go
 clients use the new files once you copy them, with no restart.
 
+To shut out a leaked key, run renew and then withdraw.
 To replace the authority, run new-authority, renew and retire in that order.
 Finish copying each step's files before the next.`)
 	master := masterFlag(cmd)
+	var reach auth.Reach
 	for _, step := range []struct {
 		use, short, then string
 		run              func(auth.Master) error
@@ -78,11 +80,14 @@ Finish copying each step's files before the next.`)
 		{"new-authority", "Make a new authority, trusted beside the old one",
 			`Copy ca.crt to every server and client. Then run "cascade cert renew".`, auth.Master.AddAuthority},
 		{"renew", "Give nodes, control members and gateways new keys and certificates",
-			"Copy node/identity.pem to every node, control/identity.pem to every control member, and the folder gateway to every gateway.\nIf gateway/token is new, first copy node/tokens to every node.", auth.Master.Renew},
+			"Copy node/identity.pem to every node, control/identity.pem to every control member, and the folder gateway to every gateway.\nIf gateway/token is new, first copy node/tokens to every node.",
+			func(m auth.Master) error { return m.RenewFor(reach) }},
+		{"withdraw", "Stop trusting the servers' keys from before the last renewal",
+			"Copy ca.crt to every server, one control member at a time, and to the Go clients.\nRedis clients, browsers and an etcd of your own trust the old keys until you replace the authority.", auth.Master.Withdraw},
 		{"retire", "Stop trusting the old authority",
 			"Copy ca.crt to every server and client.", auth.Master.RetireAuthority},
 	} {
-		cmd.AddCommand(&cobra.Command{
+		sub := &cobra.Command{
 			Use: step.use, Short: step.short, Args: cobra.NoArgs,
 			RunE: func(cmd *cobra.Command, _ []string) error {
 				if err := step.run(*master); err != nil {
@@ -91,7 +96,11 @@ Finish copying each step's files before the next.`)
 				fmt.Fprintln(cmd.OutOrStdout(), step.then)
 				return nil
 			},
-		})
+		}
+		if step.use == "renew" {
+			reachFlags(sub, &reach)
+		}
+		cmd.AddCommand(sub)
 	}
 	return cmd
 }

@@ -1,11 +1,17 @@
-# A gateway's key passes for a node before Redis clients and browsers
+# Nothing could keep a server's key from signing for any host
 
-Status: open.
+Status: fixed.
 
-A review of the manual found it. Whoever has a gateway's `identity.pem` and can divert traffic can pose as any node to a stock client, and collect its token. Nodes and Go clients tell the two apart.
+**Found by** a review of the manual.
 
-A gateway signs a certificate for its own addresses, which `cascade init` does not know. So its key may sign for any, as [a node's](k30-shared-identity.md) may. A stock client checks only the name and the authority.
+**How it showed.** Whoever had a gateway's `identity.pem` and could divert traffic could pose as any node to a stock client, and collect its token. Both roles' keys could also sign for hosts outside the cluster.
 
-No fix has been built. Plain certificates for named hosts need a step for each gateway. A second authority for gateways needs a new `ca.crt` at each of their clients. Replacing the authority withdraws a leaked key.
+**Cause.** A server signs a certificate for its own addresses, and `cascade init` had no way to learn them. A stock client checks only the name and the authority.
 
-Test: `TestAGatewaysKeyPassesForNoNode` in `internal/net/auth`, which is expected to fail.
+**Fix.** `init` and `cert renew` take `--node-hosts` and `--gateway-hosts`, and put them in the name constraints of the two issuers. The manual's procedures give them, and renewals keep them.
+Domains and networks need no step for each machine, as plain certificates would. Clients keep their `ca.crt`, which a second authority for gateways would not allow.
+
+**Cost.** Stock clients cannot use an address outside the lists. Servers of earlier releases sign for all their addresses, and so refuse a key that does not cover them.
+A gateway's certificate still bears `node.cascade.internal`, since Go clients of every release ask for that name, and tell the roles apart by the key's usage. Keys that are made [without the lists](keys-without-hosts.md) are as before.
+
+**Tests.** `TestAKeySignsOnlyForItsRolesHosts`, `TestAServerSignsForWhatItsKeyAllows` and `TestBadHostsAreRefused`. The test of the Kubernetes manifests runs the manual's `init`.

@@ -1,18 +1,27 @@
-# All nodes share one key, which signs for any host and outlasts its renewal
+# A server's key outlasted its renewal
 
-Status: open.
+Status: fixed.
 
-The manual lists it. Whoever has a node's `identity.pem` can pass for any node, and for any host before a program that trusts `ca.crt`. `cascade cert renew` does not end that.
+**Found by** a review of the manual, which listed it as a limit.
 
-It follows from [needing no list of hosts](../security.md#no-list-of-hosts): a node signs for its own addresses, which `cascade init` does not know.
+**How it showed.** Whoever had an old `identity.pem` could read and change everything after `cascade cert renew`. Only a new authority ended that, and its `ca.crt` had first to reach every client.
 
-| Option | Why not |
+**Cause.** Servers trusted whatever the authority had ever signed.
+
+**Fix.** Each renewal starts a generation, whose number the authority signs into the certificates. `cascade cert withdraw` puts the oldest good generation in a comment at the top of `ca.crt`.
+Servers already check their open connections, drop their tickets and restart the control store when that file changes. The store's ports [now use the same check](strangers-hold-the-control-ports.md).
+etcd still dials its peers itself, and there it can check only a name. So a member's certificate bears one name for each withdrawal that it survives, and etcd asks for the latest.
+
+Only the last of these options was built.
+
+| Option | Verdict |
 |---|---|
-| Limit the nodes' issuer to some names | Stock clients check the name that they dialled, so `init` would need every such name. |
-| Refuse an issuer that is older than the server's own | During a renewal, renewed nodes would shut out the rest. Clients and etcd would not learn of it at all. |
-| A key for each node, and a list of revoked ones | It is a new mechanism, with a step for each machine. |
+| Let the renewal itself withdraw | Renewed servers would shut out the rest for as long as the copying takes. On Kubernetes, where a whole folder is replaced at once, every routine renewal would be an outage. |
+| A list of revoked certificates | Nobody has recorded the serial numbers of earlier renewals. etcd 3.7.4 checks such a list only when it accepts, and Raft's messages come back on dialled connections. |
+| Let servers trust the present certificates in place of the authority | Older builds would obey it too, but each later renewal would need a third step. |
+| A key for each machine | It adds a step for each of 3,000 machines, does not fit a stateful set's one secret, and ends the resuming of sessions with other nodes. Any node may do everything anyway. |
+| Generations | Chosen. Certificates of earlier releases count as generation 0, and older programs skip the comment. |
 
-Replacing the authority does withdraw a leaked key, under load. The one name that a node must not sign for is the control store's, and
-`TestNoSpellingLetsANodeSignForTheControlStore` shows that wildcards and capitals do not get around that.
+**Cost.** A leak takes a new key on every server. Stock clients and an outside etcd read no withdrawal, so for them the authority must still be replaced. [Lists of hosts](gateway-key-signs-for-any-host.md) limit what a key can pass for meanwhile.
 
-Test: `TestANodesKeyIsGoodOnlyForItsHostAndUntilItIsRenewed` in `internal/net/auth`, which is expected to fail.
+**Tests.** `TestLeakedKeysAreWithdrawnUnderLoad`, `TestNobodyCallsAServerWhoseKeyIsWithdrawn`, `TestAWithdrawnKeyCannotClaimALaterGeneration` and `TestAMemberDialsNoPeerWhoseKeyIsWithdrawn`.

@@ -64,7 +64,7 @@ func (m Member) enter(ctx context.Context, config *embed.Config, given *auth.Cre
 		config.InitialClusterToken = rand.Text()
 		return m.startAfresh()
 	}
-	if j.lobby, err = openLobby(config, !j.outcast); err != nil {
+	if j.lobby, err = openLobby(config, given, !j.outcast); err != nil {
 		return err
 	}
 	defer j.lobby.close()

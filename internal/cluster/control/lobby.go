@@ -12,6 +12,8 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
 )
 
 // A member without data waits in a lobby, on its peer port and under the same
@@ -44,7 +46,7 @@ func newLobbyClient(c *embed.Config) (lobbyClient, error) {
 }
 
 // openLobby takes the peer port. Unless mayFound, the others find nobody waiting there.
-func openLobby(c *embed.Config, mayFound bool) (*lobby, error) {
+func openLobby(c *embed.Config, given *auth.Credentials, mayFound bool) (*lobby, error) {
 	if err := c.Validate(); err != nil { // It also sets up the logger that PeerSelfCert needs.
 		return nil, err
 	}
@@ -56,7 +58,12 @@ func openLobby(c *embed.Config, mayFound bool) (*lobby, error) {
 		return nil, err
 	}
 	l := &lobby{lobbyClient: client, token: make(chan string, 1)}
-	if l.listener, err = transport.NewListener(c.ListenPeerUrls[0].Host, "https", &c.PeerTLSInfo); err != nil {
+	if given == nil {
+		l.listener, err = transport.NewListener(c.ListenPeerUrls[0].Host, "https", &c.PeerTLSInfo)
+	} else {
+		l.listener, err = listenToPeers(c, given)
+	}
+	if err != nil {
 		return nil, err
 	}
 	mux := http.NewServeMux()
@@ -81,9 +88,7 @@ func openLobby(c *embed.Config, mayFound bool) (*lobby, error) {
 }
 
 func (l *lobby) close() {
-	ctx, cancel := context.WithTimeout(context.Background(), lobbyCloseWait)
-	defer cancel()
-	_ = l.server.Shutdown(ctx)
+	shutDown(l.server)
 	_ = l.listener.Close() // Serve may not have taken it yet.
 }
 

@@ -28,8 +28,7 @@ const (
 
 var errTrustChanged = errors.New("the trusted authorities changed")
 
-// protect sets who can use a member's ports. Its client port takes any server of
-// the cluster, and its peer port only other members. Call release once etcd has stopped.
+// protect sets how etcd calls the other members; startEtcd guards the ports. Call release once etcd has stopped.
 //
 // etcd takes credentials only as files, and reads the identity for each connection. So it gets
 // copies of the last good content, and never the operator's own files.
@@ -50,12 +49,9 @@ func (m Member) protect(ctx context.Context, c *embed.Config, given *auth.Creden
 	ctx, cancel := context.WithCancel(ctx)
 	var copying sync.WaitGroup
 	copying.Go(func() { m.copyIdentity(ctx, given, changed, identity) })
-	c.ClientTLSInfo = transport.TLSInfo{
-		CertFile: identity.path, KeyFile: identity.path, TrustedCAFile: trust.path,
-		ClientCertAuth: true, SkipClientSANVerify: true, ServerName: auth.Control.ServerName(),
+	c.PeerTLSInfo = transport.TLSInfo{
+		CertFile: identity.path, KeyFile: identity.path, TrustedCAFile: trust.path, ServerName: given.MemberName(),
 	}
-	c.PeerTLSInfo = c.ClientTLSInfo
-	c.PeerTLSInfo.AllowedHostnames = []string{auth.Control.ServerName()}
 	c.TlsMinVersion = "TLS1.3"
 	c.ListenClientUrls[0].Scheme = "https"
 	return func() { cancel(); copying.Wait(); identity.close(); trust.close() }, nil

@@ -172,7 +172,7 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 			r.roll.intercept, r.stalls.intercept, r.reads.intercept, r.open.intercept, r.calling.intercept, r.loss.intercept),
 		grpc.ChainStreamInterceptor(closing.interceptStream, r.lag.intercept))
 	config.ServiceRegister = closing.server.Store
-	etcd, err := embed.StartEtcd(config) // It binds its ports before it touches the disk.
+	etcd, closeAll, err := startEtcd(config, given, stop)
 	if err != nil {
 		return fmt.Errorf("%w to start in %s: %w", errEtcdFailed, m.Dir, err)
 	}
@@ -182,7 +182,7 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 		defer time.AfterFunc(handoverTimeout, etcd.Server.HardStop).Stop()
 		etcd.Server.Stop()
 		closing.endCalls()
-		etcd.Close()
+		closeAll()
 	}()
 
 	if m.started != nil {

@@ -276,8 +276,10 @@ const (
 	maxRetry    = time.Second
 )
 
-// For lobby.go.
+// For ports.go.
 const (
-	// lobbyCloseWait lets a closing lobby finish the answers that it has begun.
-	lobbyCloseWait = time.Second
+	// closeWait lets a closing port finish the answers that it has begun.
+	closeWait = time.Second
+	// headerTimeout is for callers that have shown a certificate.
+	headerTimeout = 5 * time.Minute
 )

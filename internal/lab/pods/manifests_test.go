@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
@@ -32,8 +34,10 @@ func TestTheManifestsMakeAClusterThatOutlivesARollingUpdate(t *testing.T) {
 		}
 	}
 	secrets, pods := auth.Master(filepath.Join(t.TempDir(), "credentials")), readPods(t)
-	if err := secrets.Init(); err != nil {
-		t.Fatal(err)
+	manual, _ := os.ReadFile("../../../docs/containers.md")
+	setUp := strings.Fields(regexp.MustCompile(`(?m)^cascade init.*`).FindString(string(manual)))
+	if out, err := exec.CommandContext(ctx, devclustertest.Binary(t), append(setUp[1:], "--dir", string(secrets))...).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
 	}
 	for _, p := range pods {
 		p.start(t, pods, secrets)
@@ -41,7 +45,6 @@ func TestTheManifestsMakeAClusterThatOutlivesARollingUpdate(t *testing.T) {
 	for _, p := range pods { // The operator may take any time to found the cluster.
 		await(p.Name+" is alive", func() error { return p.try(ctx, p.LivenessProbe) })
 	}
-	manual, _ := os.ReadFile("../../../docs/containers.md")
 	follow := func(command string) (string, error) {
 		step := regexp.MustCompile(`exec (\S+) -- (cascade ` + command + `.*)`).FindStringSubmatch(string(manual))
 		return named(pods, step[1]).exec(ctx, strings.Fields("/usr/local/bin/"+step[2])...)

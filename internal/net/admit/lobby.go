@@ -16,9 +16,8 @@ const lobbyShares = 16
 // oldest connection of the source that has the most gives way. That one gets lobbyGrace first,
 // unless its source hogs the lobby and has shown no credentials all the while.
 type Lobby struct {
-	size int
-
 	mu      sync.Mutex
+	size    int
 	seats   map[net.Conn]*list.Element
 	sources map[netip.Prefix]*source
 	left    chan struct{} // If not nil, closed when a connection leaves.
@@ -41,6 +40,12 @@ func (s *source) oldest() stranger { return s.waiting.Front().Value.(stranger) }
 // NewLobby returns a Lobby for this many connections.
 func NewLobby(size int) *Lobby {
 	return &Lobby{size: max(size, 1), seats: map[net.Conn]*list.Element{}, sources: map[netip.Prefix]*source{}}
+}
+
+func (l *Lobby) resize(size int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.size = max(size, 1)
 }
 
 // sourceOf takes a whole IPv6 network for one machine, which may use any of its addresses.

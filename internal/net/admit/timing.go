@@ -7,6 +7,13 @@ const (
 	longestBackoff = time.Second
 )
 
+// For gate.go.
+const (
+	longestHandshake = 10 * time.Second
+	// acceptAgain is the pause after a port has failed to accept, as for want of open files.
+	acceptAgain = 50 * time.Millisecond
+)
+
 // For handshakes.go.
 const (
 	// A TLS handshake and its packets cost a small machine about a millisecond, so one in

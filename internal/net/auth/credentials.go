@@ -38,6 +38,8 @@ type Credentials struct {
 	dir   string
 	role  Role     // Empty for a party that only dials.
 	hosts []string // By which clients may reach this node.
+	// advertised is the one of hosts that the server gives out, if it was told one.
+	advertised string
 
 	reloading sync.Mutex
 	current   atomic.Pointer[edition]
@@ -47,6 +49,7 @@ type Credentials struct {
 type edition struct {
 	files
 	roots    *x509.CertPool
+	oldest   generation        // Keys before it are withdrawn.
 	identity []tls.Certificate // One, or none for a client.
 	gateway  bool              // The identity is a gateway's.
 	tokens   map[tokenHash]Access
@@ -72,7 +75,12 @@ func LoadServer(dir string, role Role, advertise string, listen ...string) (*Cre
 	if dir == "" {
 		return nil, requireLoopback(role, listen)
 	}
-	return load(dir, role, hostsOf(strings.TrimSuffix(advertised.Host, "."), listen))
+	host := strings.TrimSuffix(advertised.Host, ".")
+	c, err := load(dir, role, hostsOf(host, listen))
+	if err == nil {
+		c.advertised = host
+	}
+	return c, err
 }
 
 func load(dir string, role Role, hosts []string) (*Credentials, error) {
@@ -157,9 +165,12 @@ func (c *Credentials) adoptKeys(e *edition, trust, identity, token string) error
 	next := *e
 	next.trust, next.files.identity, next.token = trust, identity, token
 	next.roots, next.identity, next.verified = x509.NewCertPool(), nil, new(verified)
-	switch {
+	var err error
+	switch next.oldest, err = oldestIn(trust); {
 	case e.roots != nil && next.files == e.files:
 		return nil
+	case err != nil:
+		return err
 	case !next.roots.AppendCertsFromPEM([]byte(trust)):
 		return fmt.Errorf("no usable %s; name one of the folders that \"cascade init\" lists", TrustFile)
 	case c.role != "" && identity == "":
@@ -216,7 +227,7 @@ func (c *Credentials) Watch(ctx context.Context, log *slog.Logger) {
 			log.Info("adopted new credentials", "dir", c.dir, "tokens", len(now.tokens))
 		}
 		if err == nil {
-			err = seen.checkExpiry()
+			err = cmp.Or(seen.checkExpiry(), seen.checkNames(c.advertised))
 		}
 		if err != nil && (err.Error() != said || time.Since(saidAt) > nagEvery) {
 			said, saidAt = err.Error(), time.Now()
@@ -245,6 +256,13 @@ func (e *edition) expiring() time.Time {
 func (e *edition) checkExpiry() error {
 	if end := e.expiring(); !end.IsZero() {
 		return fmt.Errorf("the certificate expires on %s; run \"cascade cert renew\"", end.Format(time.DateOnly))
+	}
+	return nil
+}
+
+func (e *edition) checkNames(host string) error {
+	if host != "" && e.identity[0].Leaf.VerifyHostname(host) != nil {
+		return fmt.Errorf("the key may not sign for %s, so Redis clients and browsers cannot connect by it; list it for \"cascade cert renew\"", host)
 	}
 	return nil
 }

@@ -32,7 +32,7 @@ func (m Master) renewGateways(newest tls.Certificate) error {
 	if err != nil {
 		return err
 	}
-	if err := issueTo(m.path(string(Gateway), IdentityFile), identityTemplate(Gateway), &newest); err != nil {
+	if err := m.issueKey(Gateway, newest); err != nil {
 		return err
 	}
 	path := m.path(string(Gateway), TokenFile)

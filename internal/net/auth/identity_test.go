@@ -6,6 +6,10 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"net"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -27,6 +31,10 @@ func signedBy(t *testing.T, master auth.Master, role auth.Role, name string) []*
 	must(t, err)
 	template := &x509.Certificate{
 		DNSNames: []string{name}, NotBefore: issuer.Leaf.NotBefore, NotAfter: issuer.Leaf.NotAfter, ExtKeyUsage: issuer.Leaf.ExtKeyUsage,
+		Subject: pkix.Name{SerialNumber: "1000"}, // Where the authority puts a key's generation.
+	}
+	if ip := net.ParseIP(name); ip != nil {
+		template.DNSNames, template.IPAddresses = nil, []net.IP{ip}
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
 	must(t, err)
@@ -55,21 +63,46 @@ func TestNoSpellingLetsANodeSignForTheControlStore(t *testing.T) {
 	}
 }
 
-func TestANodesKeyIsGoodOnlyForItsHostAndUntilItIsRenewed(t *testing.T) {
-	bug, master := knownbug.Always(t, "k30-shared-identity", "signed for a stranger's host|lets the old one in"), authtest.Init(t)
-	if passesFor(t, master, signedByNode(t, master, "example.com"), "example.com") {
-		bug.Error("a node's key signed for a stranger's host")
-	}
-	old := signedByNode(t, master, auth.Node.ServerName())
-	must(t, master.Renew())
-	if authtest.Load(t, master.Server(auth.Node)).VerifyServer(old) == nil {
-		bug.Error("a node with the renewed identity lets the old one in")
+func TestKeysThatWereMadeWithoutHostsSignForNoStranger(t *testing.T) {
+	bug, master := knownbug.Always(t, "keys-without-hosts", "signed for a stranger's host"), authtest.Init(t)
+	for _, role := range []auth.Role{auth.Node, auth.Gateway} {
+		if passesFor(t, master, signedBy(t, master, role, "example.com"), "example.com") {
+			bug.Errorf("a %s's key signed for a stranger's host", role)
+		}
 	}
 }
 
-func TestAGatewaysKeyPassesForNoNode(t *testing.T) {
-	bug, master := knownbug.Always(t, "gateway-key-signs-for-any-host", "passes for a node's host"), authtest.Init(t)
-	if host := "node-1.example.com"; passesFor(t, master, signedBy(t, master, auth.Gateway, host), host) {
-		bug.Error("a gateway's key passes for a node's host before a stock client")
+func TestAKeySignsOnlyForItsRolesHosts(t *testing.T) {
+	reach := auth.Reach{Nodes: auth.Hosts{"Nodes.example.com", "10.0.1.0/24", "2001:db8::/64"}, Gateways: auth.Hosts{"gateway.example.com", "10.0.2.7"}}
+	fresh, renewed := auth.Master(t.TempDir()), authtest.Init(t)
+	must(t, errors.Join(fresh.InitFor(reach), renewed.RenewFor(reach), renewed.Renew(), os.RemoveAll(renewed.Server(auth.Gateway)), renewed.AddGateways()))
+	for host, owner := range map[string]auth.Role{
+		"n1.nodes.example.com": auth.Node, "10.0.1.9": auth.Node, "2001:db8::7": auth.Node, "gateway.example.com": auth.Gateway, "10.0.2.7": auth.Gateway,
+		"example.com": "", "badnodes.example.com": "", "10.0.2.8": "", "2001:db9::7": "",
+	} {
+		for _, master := range []auth.Master{fresh, renewed} {
+			for _, role := range []auth.Role{auth.Node, auth.Gateway} {
+				if passes := passesFor(t, master, signedBy(t, master, role, host), host); passes != (role == owner) {
+					t.Errorf("a %s's key passes for %s: %t", role, host, passes)
+				}
+			}
+		}
+	}
+}
+
+func TestAWithdrawnKeyCannotClaimALaterGeneration(t *testing.T) {
+	master := authtest.Init(t)
+	for range 2 {
+		old := signedByNode(t, master, auth.Node.ServerName())
+		expect(t, "a withdrawal without a renewal", master.Withdraw(), "cert renew")
+		must(t, master.Renew())
+		must(t, authtest.Load(t, master.Server(auth.Node)).VerifyServer(old)) // Others still use it while the new one is copied.
+		must(t, master.Withdraw())
+		node := authtest.Load(t, master.Server(auth.Node))
+		expect(t, "the old key", node.VerifyServer(old), "withdrawn")
+		must(t, node.VerifyServer(signedByNode(t, master, auth.Node.ServerName())))
+		if name := node.MemberName(); passesFor(t, master, signedByNode(t, master, name), name) {
+			t.Errorf("a node's key signed for %s", name)
+		}
 	}
 }

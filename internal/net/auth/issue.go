@@ -9,6 +9,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"net"
+	"slices"
 	"time"
 )
 
@@ -22,19 +23,26 @@ func authorityTemplate() *x509.Certificate {
 }
 
 // identityTemplate is what goes into a role's IdentityFile. Nodes get an issuer
-// that can sign for any host, but not for the control store. So do gateways, but theirs vouches for no caller.
-func identityTemplate(role Role) *x509.Certificate {
+// that can sign for their hosts, but not for the control store. So do gateways, but theirs vouches for no caller.
+func (l ledger) identityTemplate(role Role) *x509.Certificate {
 	if role == Control {
-		return serverTemplate(Control, nil)
+		var names []string
+		for _, g := range slices.Compact(slices.Concat([]generation{0}, l.Withdrawals, []generation{l.Generation}))[1:] {
+			names = append(names, g.memberName())
+		}
+		member := serverTemplate(Control, names)
+		member.Subject.SerialNumber = l.Generation.String()
+		return member
 	}
 	issuer := &x509.Certificate{
-		Subject:  pkix.Name{CommonName: "Cascade " + string(role) + "s"},
+		Subject:  pkix.Name{CommonName: "Cascade " + string(role) + "s", SerialNumber: l.Generation.String()},
 		NotAfter: time.Now().Add(identityLife), IsCA: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
 		ExtKeyUsage: bothEnds, ExcludedDNSDomains: []string{Control.ServerName()}, PermittedDNSDomainsCritical: true,
 	}
 	if role == Gateway {
 		issuer.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
 	}
+	l.Reach.of(role).constrain(issuer)
 	return issuer
 }
 

@@ -24,6 +24,7 @@ const (
 	authorityDir = "authority"
 	newestFile   = "newest.pem"   // The authority that signs, with its key.
 	previousFile = "previous.crt" // While it is being replaced, the one before.
+	ledgerFile   = "ledger.json"
 	clientsDir   = "clients"
 )
 
@@ -48,7 +49,13 @@ func (m Master) path(parts ...string) string {
 
 // Init makes a new cluster's credentials, all or nothing. It returns an error that
 // is fs.ErrExist if the folder holds anything.
-func (m Master) Init() error {
+func (m Master) Init() error { return m.InitFor(Reach{}) }
+
+// InitFor is Init with keys that sign only for some hosts.
+func (m Master) InitFor(reach Reach) error {
+	if err := reach.check(); err != nil {
+		return err
+	}
 	dir := filepath.Clean(string(m))
 	if entries, err := os.ReadDir(dir); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty, and credentials are never overwritten: %w", dir, fs.ErrExist)
@@ -63,7 +70,7 @@ func (m Master) Init() error {
 		return err
 	}
 	defer os.RemoveAll(draft)
-	if err := Master(draft).fill(); err != nil {
+	if err := Master(draft).fill(reach); err != nil {
 		return err
 	}
 	if err := syscall.Rename(draft, dir); err != nil { // It replaces only an empty folder.
@@ -72,7 +79,7 @@ func (m Master) Init() error {
 	return syncDir(filepath.Dir(dir))
 }
 
-func (m Master) fill() error {
+func (m Master) fill(reach Reach) error {
 	if err := issueTo(m.path(authorityDir, newestFile), authorityTemplate(), nil); err != nil {
 		return err
 	}
@@ -84,7 +91,8 @@ func (m Master) fill() error {
 			return err
 		}
 	}
-	return errors.Join(m.Renew(), syncDir(m.path(clientsDir)), syncDir(string(m)))
+	err := m.editCertificates(func(newest tls.Certificate) error { return m.issueKeys(ledger{Reach: reach}, newest) })
+	return errors.Join(err, syncDir(m.path(clientsDir)), syncDir(string(m)))
 }
 
 // edit runs change with the newest authority, while no other edit runs.
@@ -169,8 +177,12 @@ func (m Master) writeTrust(dirs ...string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	l, err := m.ledger()
+	if err != nil {
+		return err
+	}
 	for _, dir := range dirs {
-		if err := writeSecret(filepath.Join(dir, TrustFile), append(encodeCertificate(newest), previous...)); err != nil {
+		if err := writeSecret(filepath.Join(dir, TrustFile), slices.Concat(l.oldest().withdrawal(), encodeCertificate(newest), previous)); err != nil {
 			return err
 		}
 	}
@@ -240,16 +252,6 @@ func (m Master) RevokeToken(name string) error {
 	return os.RemoveAll(m.Client(name))
 }
 
-// Renew gives the servers new keys, signed by the newest authority.
-func (m Master) Renew() error {
-	return m.editCertificates(func(newest tls.Certificate) error {
-		return errors.Join(
-			issueTo(m.path(string(Node), IdentityFile), identityTemplate(Node), &newest),
-			issueTo(m.path(string(Control), IdentityFile), identityTemplate(Control), &newest),
-			m.renewGateways(newest))
-	})
-}
-
 // AddAuthority makes a new authority, which everyone trusts beside the old one.
 func (m Master) AddAuthority() error {
 	return m.editCertificates(func(newest tls.Certificate) error {
@@ -267,24 +269,36 @@ func (m Master) AddAuthority() error {
 // RetireAuthority ends the trust in the old authority and all that it signed.
 func (m Master) RetireAuthority() error {
 	return m.editCertificates(func(newest tls.Certificate) error {
-		for _, role := range []Role{Node, Control, Gateway} {
-			if role == Gateway && !m.hasGateways() {
-				continue
-			}
-			identity, err := loadPair(m.path(string(role), IdentityFile))
-			if err != nil {
-				return err
-			}
-			if identity.Leaf.CheckSignatureFrom(newest.Leaf) != nil {
+		identities, err := m.identities()
+		if err != nil {
+			return err
+		}
+		for _, identity := range identities {
+			if identity.CheckSignatureFrom(newest.Leaf) != nil {
 				return errors.New("the servers' certificates are still the old authority's; run \"cascade cert renew\" and copy them first")
 			}
 		}
-		err := os.Remove(m.path(authorityDir, previousFile))
+		err = os.Remove(m.path(authorityDir, previousFile))
 		if errors.Is(err, fs.ErrNotExist) {
 			return errors.New("there is no old authority; \"cascade cert new-authority\" starts a replacement")
 		}
 		return err
 	})
+}
+
+// identities returns the certificate in each role's folder.
+func (m Master) identities() (all []*x509.Certificate, _ error) {
+	for _, role := range []Role{Node, Control, Gateway} {
+		if role == Gateway && !m.hasGateways() {
+			continue
+		}
+		identity, err := loadPair(m.path(string(role), IdentityFile))
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, identity.Leaf)
+	}
+	return all, nil
 }
 
 func issueTo(path string, template *x509.Certificate, issuer *tls.Certificate) error {

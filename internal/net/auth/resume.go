@@ -116,6 +116,9 @@ func (e *edition) verifyFor(usage x509.ExtKeyUsage, chain []*x509.Certificate, n
 		o.Intermediates.AddCert(issuer)
 	}
 	paths, err := chain[0].Verify(o)
+	if err == nil {
+		err = e.oldest.admits(paths[0])
+	}
 	if err != nil {
 		return err
 	}

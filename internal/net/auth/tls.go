@@ -31,7 +31,7 @@ func (r Role) ServerName() string { return string(r) + ".cascade.internal" }
 func (e *edition) parseIdentity(role Role, hosts []string) error {
 	identity, err := tls.X509KeyPair([]byte(e.files.identity), []byte(e.files.identity))
 	if err == nil && identity.Leaf.IsCA {
-		identity, err = issue(serverTemplate(Node, hosts), &identity)
+		identity, err = issue(serverTemplate(Node, signable(identity.Leaf, hosts)), &identity)
 	}
 	if err != nil {
 		return err
@@ -115,6 +115,14 @@ func (e *edition) dialTLS(to Role) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, ServerName: to.ServerName(), RootCAs: e.roots, Certificates: e.callerIdentity(),
 		DynamicRecordSizingDisabled: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			for _, path := range state.VerifiedChains {
+				if err := e.oldest.admits(path); err != nil {
+					return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+				}
+			}
+			return nil
+		},
 	}
 }
 
@@ -129,6 +137,20 @@ func (c *Credentials) AcceptTLS(askCertificate bool) *tls.Config {
 	}
 	if askCertificate {
 		config.ClientAuth = tls.RequestClientCert
+	}
+	return config
+}
+
+// StoreTLS returns the settings for a port of the control store. It lets in the servers of a role,
+// and the control members.
+func (c *Credentials) StoreTLS(from Role) *tls.Config {
+	config := c.AcceptTLS(true)
+	config.MinVersion, config.ClientAuth = tls.VersionTLS13, tls.RequireAnyClientCert
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := c.VerifyServer(state.PeerCertificates); err != nil || from == Node {
+			return err
+		}
+		return state.PeerCertificates[0].VerifyHostname(Control.ServerName())
 	}
 	return config
 }

@@ -1,6 +1,6 @@
 package link
 
-import "syscall"
+import "github.com/cascade-kv/cascade/internal/sys/machine"
 
 // ClientLimit returns the limit for each of a server's client ports, given its flag or zero. The
 // default leaves the log, the state and the peers their share of the process's file descriptors.
@@ -8,9 +8,5 @@ func ClientLimit(given int) int {
 	if given > 0 {
 		return given
 	}
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
-		return DefaultMaxClients
-	}
-	return int(min(DefaultMaxClients, files.Cur/8))
+	return min(DefaultMaxClients, machine.OpenFiles()/8)
 }
