@@ -45,7 +45,7 @@ So a write that is known to have written nothing starts again, within its first 
 **Through another gateway.** Take two runs in which gateway G sends a write, and another client's write of the key then commits through H while the network holds G's. In one run G's client has hung up, and in the other it waits.
 H and the primary see the same in both, and in the second the write should succeed. G cannot tell them in time, since its message can be held too. So only the attempt's deadline bounds it.
 To close it, each write would have to ask every gateway, and fail while one is paused, or carry the version that its client saw. The second is `IFVERSION`.
-That argument has a gap: the primary can refuse in both runs, and G can repeat the write in one. See [the open bug](bugs/held-attempt-lands-later.md).
+That argument has a gap: the primary can refuse in both runs, and G can repeat the write in one. [Postmarks](postmarks.md) do that.
 
 The same goes for a write that G has yet to send, if its client might have closed only its sending half. G could refuse all such writes, at the price of `nc`. It guesses instead, by how soon the hang-up came and whether a reply draws a reset.
 Those guesses (`farewell.go`) remain for this case alone.

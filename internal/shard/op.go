@@ -122,7 +122,9 @@ type Write struct {
 	Urgent bool
 	// StartBy, if not zero, is the request's deadline on the primary's clock, with the time that that has lost (W4). It is not sent.
 	StartBy Instant
-	Ops     []Op
+	// Postmark is sent beside each attempt, from Level4 on.
+	Postmark Postmark
+	Ops      []Op
 	// Parts, if set, make this a series: several writes to one shard that take
 	// effect in order, each in an entry of its own. ID and Repeat are then unused.
 	Parts []Part

@@ -17,7 +17,7 @@ const (
 	Stale            // No proof young enough.
 	Behind           // The position has not been applied here.
 	NoCopy           // The node does not hold the shard.
-	Conflict         // A condition failed.
+	Conflict         // A condition failed. As a refusal of a write, it is that of its shard.Postmark.
 	Unavailable      // The shard takes no writes here now.
 	Overloaded       // A queue is full.
 	Unknown          // The write may or may not commit.

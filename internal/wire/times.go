@@ -11,6 +11,7 @@ import (
 // prefix is a zero, a tag that is no verb, and its fields. Another prefix
 // asks a node to forward this attempt.
 const (
+	postmarkTag = 0x7b
 	lateTag     = 0x7c
 	forwardTag  = 0x7d
 	deadlineTag = 0x7e
@@ -47,6 +48,18 @@ func AppendForward(frame []byte, reading shard.Instant) []byte {
 // AppendLate makes the next request in a frame Late. It follows the Forward.
 func AppendLate(frame []byte) []byte { return append(frame, 0, lateTag) }
 
+// AppendPostmark gives the next write in a frame its Postmark. It follows all other prefixes, and needs shard.Level4.
+func AppendPostmark(frame []byte, mark shard.Postmark) []byte {
+	c := codec{buf: append(frame, 0, postmarkTag)}
+	c.postmark(&mark)
+	return c.buf
+}
+
+func (c *codec) postmark(mark *shard.Postmark) {
+	number(c, &mark.Sent)
+	number(c, &mark.Yields)
+}
+
 // Append gives the next request in a frame its Sent.
 func (s Sent) Append(frame []byte) []byte {
 	c := codec{buf: append(frame, 0, sentTag)}
@@ -74,9 +87,12 @@ func (c *codec) times(r *Request) {
 		if r.Late {
 			c.buf = AppendLate(c.buf)
 		}
+		if r.Write.Postmark != (shard.Postmark{}) {
+			c.buf = AppendPostmark(c.buf, r.Write.Postmark)
+		}
 		return
 	}
-	r.Sent, r.Deadline, r.Forward = Sent{}, 0, 0
+	r.Sent, r.Deadline, r.Forward, r.Write.Postmark = Sent{}, 0, 0, shard.Postmark{}
 	if c.prefix(sentTag) {
 		r.Sent.walk(c)
 	}
@@ -87,6 +103,9 @@ func (c *codec) times(r *Request) {
 		number(c, &r.Forward)
 	}
 	r.Late = c.prefix(lateTag)
+	if c.prefix(postmarkTag) {
+		c.postmark(&r.Write.Postmark)
+	}
 }
 
 // prefix takes the head of a prefix, if one with this tag comes next.

@@ -1,15 +1,16 @@
-# A write that was on its way when its client gave up can land over a newer one
+# A write that was on its way when its client gave up landed over a newer one
 
-Status: open.
+Status: fixed, from feature level 4.
 
 **Found by** the tester of known bugs, with [the writes that had yet to start](given-up-write-lands-later.md).
 
-**How it shows.** A node's link to the members is cut for half a second. Its client times out on `SET k old`, closes, and gets `OK` for `SET k new` elsewhere. When the link returns, the key goes back to `old`, for 8 of 8 keys.
-A write that has yet to start can do the same after a stall of under 2.5 s, if its hang-up comes just behind other bytes: those of a full socket, or the end of TLS.
+**How it showed.** A node's link to the members was cut for half a second. Its client timed out on `SET k old`, closed, and got `OK` for `SET k new` elsewhere. When the link returned, 8 of 8 keys went back to `old`.
 
-**Cause.** An attempt may start for about a second after it was sent, and nothing tells the primary that its key has been written meanwhile.
+**Cause.** An attempt may start for about a second after it was sent, and nothing told the primary that its key had been written meanwhile.
 
-**Fix to build.** Each attempt names a position from before its client was last seen, and the primary refuses it if its keys were written after that. The node sends it anew only if the client is still there.
-The tester's trial did that for plain puts, and no key of 24 went back. It needs a feature level, and must cover deletes, collections, transactions and shared entries. It must also spare young attempts, or a hot key would starve a far writer.
+**Fix.** Each Redis write has a [postmark](../postmarks.md). The primary refuses one that a later write of its keys has overtaken, and its server sends it anew only if the client still waits. No key of 24 then went back.
 
-**Test.** `TestAWriteThatIsHeldOnItsWayDoesNotUndoALaterOne`, which is expected to fail.
+**Cost.** About 20 bytes for each request, and a table of 384 KiB on a node that leads shards. A write takes another round trip if it is over 20 ms late and its key is written meanwhile, or if it has waited through a failover.
+A hang-up that is lost, late or behind a full socket [still hides a client that has left](k19-pools-and-resends.md).
+
+**Tests.** `TestAWriteThatIsHeldOnItsWayDoesNotUndoALaterOne` has puts, deletes, tags, collections, series, transactions and shared entries, with and without TLS. `TestAnOvertakenWriteIsPostedAnewOnlyForAClientThatWaits` has the hot key.

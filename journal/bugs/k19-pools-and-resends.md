@@ -13,10 +13,10 @@ Nor can nodes tell a pool by its address. Unrelated programs share one behind a 
 
 Likewise, a resent `INCR` is the same bytes on a new connection as a second `INCR` from a client that had got the first reply, and that one must count. So is a write that the network held
 until its client had given up, if the hang-up behind it is lost too. It then lands over later ones. The same goes for a hang-up that comes
-[later than the node looks for it](abandoned-writes-still-run.md). A client that gives up while its write commits, or [while an attempt is under way](dropped-owner-keeps-retrying.md), can also overtake it.
-No deadline closes that, since the client may leave at any moment after the attempt has left, and tells its next node nothing of it. [A condition on the attempt](held-attempt-lands-later.md) could.
+[later than the node looks for it](abandoned-writes-still-run.md).
+[Postmarks](../postmarks.md) stop an attempt that is under way, but for one that left within their grace before the client's next write.
 
-A second reader checked these arguments, and found no gap for the pool, the resent `INCR` or a lost hang-up. For a hang-up that has arrived behind much input, the limit is how far the node reads ahead, which is a choice.
+A second reader checked these arguments, and found no gap for the pool, the resent `INCR` or a lost hang-up. For a hang-up that has arrived behind much input, the limit is how far the node reads ahead, which is a choice. But what it then finds is a hang-up right behind the last command. `cat commands | nc` sends just that, and its writes are promised to run.
 
 A connection is also lost when its node stops in [a long pause](stop-cuts-pipelines.md) between two pieces of a pipeline, and when ioredis leaves a node that is cut off or paused, and gets no reply within its 2 s.
 

@@ -35,6 +35,7 @@ type call struct {
 	setBack   bool   // It has waited for something other than a queue.
 	passing   bool   // A read that has its turn in a drought, until its pass ends.
 	dozing    bool
+	reposted  bool
 	rationed  bool          // A write that waits for a try: see ration.go.
 	young     bool          // Its session is so new that every copy may have to wait for a proof.
 	direct    bool          // The write's attempt passes its forwarder by: see direct.go.
@@ -57,6 +58,7 @@ type packed struct {
 	id         wire.CallID
 	sameBucket *call
 	deadline   shard.Instant
+	postmark   shard.Postmark
 	body       []byte        // The encoded request.
 	reading    shard.Instant // Of this machine's clock, by the client whose write this is, or zero.
 	leftAt     shard.Instant // When a forwarder last let it out.

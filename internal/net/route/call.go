@@ -22,6 +22,9 @@ type Plan struct {
 	// Wanted, if set, is for a write whose caller may leave before the timeout. It is asked under
 	// the router's lock before each late repeat, and the attempts are brief. See brief.go.
 	Wanted func() bool
+	// Postmark, if set beside Wanted, gives a write its postmark, and a new one whenever it has been overtaken. The
+	// write fails if that yields no later than the last. See postmark.go.
+	Postmark func(grace time.Duration) shard.Postmark
 	// AskAlways has Wanted asked before quick repeats too. They only seem quick if a pause has stopped the clock.
 	AskAlways bool
 	// Single says that a read is all that its caller submits before it waits. Submit may then send it itself.

@@ -3,6 +3,7 @@ package route
 import (
 	"cmp"
 	"os"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
@@ -75,10 +76,13 @@ type stamper struct {
 	// tellsLate says that every node knows wire.Request.Late.
 	tellsLate bool
 	toGateway bool
+	postmarks bool // Every node knows them.
+	distance  time.Duration
 }
 
 func (r *Router) newStamper(p *peer, now shard.Instant) stamper {
-	return stamper{clock: &p.conn.clock, now: now, tellsLate: r.Layout().Level >= shard.Level2, toGateway: p.gateway}
+	level := r.Layout().Level
+	return stamper{clock: &p.conn.clock, now: now, tellsLate: level >= shard.Level2, toGateway: p.gateway, postmarks: level >= shard.Level4, distance: p.distance}
 }
 
 // append adds an attempt to the frame. A write's deadline is its call's at most, so no attempt
@@ -93,6 +97,9 @@ func (s *stamper) append(frame []byte, c *call) []byte {
 		}
 		if c.forwarded && s.tellsLate && c.isLate(s.now) {
 			frame = wire.AppendLate(frame)
+		}
+		if s.postmarks && c.postmark != (shard.Postmark{}) {
+			frame = wire.AppendPostmark(frame, s.translate(c.postmark))
 		}
 	case !s.stamped && k.shared:
 		s.stamped, frame = true, wire.Untold.Append(frame)

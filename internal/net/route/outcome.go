@@ -67,6 +67,8 @@ func (r *Router) refused(c *call, p *peer, response *wire.Response, now shard.In
 		r.paid(c.shard, now) // Any other way would give the same answer.
 	}
 	switch {
+	case response.Code == wire.Conflict && c.plan.Postmark != nil:
+		r.repost(c, now)
 	case c.plan.Node != "" || !retriable(response.Code), c.verb == wire.Revise && response.Code == wire.Trimmed:
 		r.fail(c, c.last)
 	case response.Code == wire.Overloaded:

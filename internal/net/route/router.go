@@ -196,6 +196,9 @@ func (r *Router) newCall(req *wire.Request, plan Plan, to Receiver, now shard.In
 	switch req.Verb {
 	case wire.Change:
 		timeout = min(timeout, MaxWriteTimeout)
+		if c.postmark = req.Write.Postmark; plan.Postmark != nil {
+			c.postmark = plan.Postmark(firstGrace)
+		}
 	case wire.Get, wire.Scan:
 		if plan.Session != nil {
 			// The barrier comes second, since it replaces a position. See Session.Disown.
@@ -222,7 +225,7 @@ func (r *Router) encode(c *call, req *wire.Request) []byte {
 	}
 	own := *req
 	own.Call, own.After, own.MaxAge = c.id, c.after, c.maxAge
-	own.Deadline, own.Sent, own.Forward, own.Late = 0, wire.Sent{}, 0, false
+	own.Deadline, own.Sent, own.Forward, own.Late, own.Write.Postmark = 0, wire.Sent{}, 0, false, shard.Postmark{}
 	if req.Verb == wire.Change && own.Write.ID == (shard.RequestID{}) {
 		own.Write.ID = r.nonce
 		binary.LittleEndian.PutUint64(own.Write.ID[:], binary.LittleEndian.Uint64(r.nonce[:])+uint64(c.id))

@@ -3,8 +3,6 @@ package syncset
 import (
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/cascade-kv/cascade/internal/protocol/mutate"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -48,42 +46,17 @@ func (p *primary) hold(w *shard.Write, reply Reply) bool {
 	return true
 }
 
-// scope is something that a held write touches. Two whose hashes collide only wait for each other.
-type scope struct {
-	kind scopeKind
-	hash uint64
-}
-
-type scopeKind uint8
-
-const (
-	oneKey   scopeKind = iota
-	someKey            // Of a tag.
-	everyKey           // Of a tag.
-)
-
-// scopesOf returns what an op touches, and what it must not overtake.
-func scopesOf(op *shard.Op) (touches, follows [2]scope) {
-	name := xxh3.Hash(op.Key)
-	if op.Kind == shard.OpDeleteTag {
-		touches = [2]scope{{everyKey, name}, {someKey, name}}
-		return touches, touches
-	}
-	tag := xxh3.Hash(shard.Tag(op.Key))
-	return [2]scope{{oneKey, name}, {someKey, tag}}, [2]scope{{oneKey, name}, {everyKey, tag}}
-}
-
 func (p *primary) followsHeld(op shard.Op) bool {
-	_, follows := scopesOf(&op)
+	_, follows := mutate.ScopesOf(&op)
 	return p.heldScopes[follows[0]] > 0 || p.heldScopes[follows[1]] > 0
 }
 
 func (p *primary) countScopes(w *shard.Write, change int) {
 	if p.heldScopes == nil {
-		p.heldScopes = make(map[scope]int)
+		p.heldScopes = make(map[mutate.Scope]int)
 	}
 	for _, op := range w.KeyByKey() {
-		touches, _ := scopesOf(&op)
+		touches, _ := mutate.ScopesOf(&op)
 		for _, s := range touches {
 			if p.heldScopes[s] += change; p.heldScopes[s] == 0 {
 				delete(p.heldScopes, s)

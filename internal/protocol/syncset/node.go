@@ -52,6 +52,7 @@ type Node struct {
 	gathering    gathering
 	notices      notices
 	deletions    mutate.Deletions
+	postmarks    mutate.Postmarks
 
 	// Memory that every write and message reuses.
 	scratch mutate.Scratch

@@ -22,14 +22,15 @@ type Reply func(Result)
 
 // writes is a primary's state for W1 and W2.
 type writes struct {
-	waiters       []waiter      // In order of arrival.
-	held          []heldWrite   // Likewise.
-	heldScopes    map[scope]int // How many of their ops each has.
+	waiters       []waiter             // In order of arrival.
+	held          []heldWrite          // Likewise.
+	heldScopes    map[mutate.Scope]int // How many of their ops each has.
 	bytes         int
 	reservedBytes int // For the receipts of entries that are not yet applied.
 	uncommitted   map[shard.RequestID]shard.Position
 	overlay       mutate.Overlay
 	deletions     *mutate.Term
+	inheritedAt   shard.Instant
 	// No waiter is settled by this commit position and this proof.
 	checked struct {
 		position shard.Position
@@ -55,6 +56,7 @@ func (p *primary) inherit() {
 	_, p.timeBase = p.host.State.Applied(p.copy.ID)
 	p.timeBaseAt, p.uncommitted = p.host.Awake(), make(map[shard.RequestID]shard.Position)
 	p.deletions = p.node.deletions.Begin(p.copy.Last().Position)
+	p.inheritedAt = p.host.Now
 	for _, e := range p.copy.After(p.copy.Applied()) {
 		receipt := e.Receipt()
 		p.timeBase, p.uncommitted[receipt.Request] = receipt.Time, e.Position
@@ -80,6 +82,9 @@ func (s *Set) Write(w *shard.Write, reply Reply) {
 	refusal := s.admit(w)
 	if refusal == nil {
 		refusal = s.pace(w)
+	}
+	if refusal == nil && !s.node.postmarks.Admit(w, s.host.Now, s.primary.inheritedAt) {
+		refusal = wire.Refuse(wire.Conflict, "the write was held up, and a later one of the same key may have gone ahead")
 	}
 	if refusal != nil {
 		reply(Result{Refusal: refusal, Config: s.copy.Config()})

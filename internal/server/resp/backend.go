@@ -191,11 +191,15 @@ func (b *backend) accept(req *wire.Request, answer *wire.Response) result {
 	return r
 }
 
-// change sends writes as one request, and returns a result for each.
-func (b *backend) change(ctx context.Context, id shard.ID, writes []shard.Write, urgent bool, wanted func() bool) []result {
+// change sends writes as one request, and returns a result for each. The server's own have no author.
+func (b *backend) change(ctx context.Context, id shard.ID, writes []shard.Write, urgent bool, by author) []result {
 	req := wire.Request{Verb: wire.Change, Shard: id, Write: shard.Series(writes)}
 	req.Write.Urgent = urgent
-	end := b.router.Do(ctx, &req, route.Plan{Wanted: wanted, AskAlways: b.gateway})
+	plan := route.Plan{AskAlways: b.gateway}
+	if by != nil {
+		plan.Wanted, plan.Postmark = by.waits, by.postmark
+	}
+	end := b.router.Do(ctx, &req, plan)
 	answers := end.Response.Parts
 	if len(writes) == 1 {
 		answers = []wire.Answer{{Position: end.Response.Position, Outcome: end.Response.Outcome}}

@@ -73,6 +73,7 @@ func (p *presence) copyOf(c *presence) {
 	p.socket, p.pauses, p.movedAt, p.checkedTo = c.socket, c.pauses, c.movedAt, c.checkedTo
 	p.owedSince, p.excused = c.owedSince, c.excused
 	p.hungUp, p.timedOut, p.overdue = c.hungUp, c.timedOut, c.overdue
+	p.secure, p.unclear, p.heardAt, p.yieldsAt = c.secure, c.unclear, c.heardAt, c.yieldsAt
 	p.killed.Store(c.killed.Load())
 }
 
@@ -103,6 +104,7 @@ func (c *conn) finish(p *flight) {
 	if p.client.timedOut {
 		c.giveUp()
 	}
+	c.presence.yieldsAt = max(c.presence.yieldsAt, p.client.yieldsAt)
 	t.flight, f.flights, f.rows = nil, f.flights-1, f.rows-p.rows
 	ran := p.tasks
 	if i := slices.IndexFunc(ran, func(t task) bool { return t.result.refusal == errNoRoom }); i >= 0 {

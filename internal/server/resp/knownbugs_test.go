@@ -33,28 +33,6 @@ func TestUnrelatedWritesOfOneConnectionShareTheirWait(t *testing.T) {
 	}
 }
 
-func TestAWriteThatIsHeldOnItsWayDoesNotUndoALaterOne(t *testing.T) {
-	bug := knownbug.Always(t, "held-attempt-lands-later", "ended as 'old'")
-	f, held, release := newFake(), make(chan struct{}), make(chan struct{})
-	f.intercept = func(req *wire.Request) *wire.Refusal {
-		if string(req.Write.Ops[0].Value) == "old" {
-			close(held)
-			<-release
-		}
-		return nil
-	}
-	first, addr := f.serve(t, Options{})
-	c, next := dial(t, addr), f.connect(t)
-	c.send("SET a old\r\n")
-	<-held
-	_ = c.Close()
-	next.play("SET a new => +OK")
-	close(release)
-	if first.Close(); next.do("GET a") != "'new'" {
-		bug.Errorf("the key ended as %s", next.do("GET a"))
-	}
-}
-
 // Both keys are written in every round, as they are when a round takes longer than a commit. No one primary names a moment for both.
 func TestAReadOfKeysThatOtherNodesKeepWritingIsAnswered(t *testing.T) {
 	bug := knownbug.Always(t, "far-mget-of-busy-keys", "MGET gave -OVERLOADED")

@@ -282,7 +282,7 @@ func (l *lane) write(ctx context.Context, writes ...shard.Write) []result {
 			unnamed = append(unnamed, *id)
 		}
 	}
-	results := l.change(ctx, l.shard, writes, l.urgent, l.waits)
+	results := l.change(ctx, l.shard, writes, l.urgent, l)
 	if len(writes) == 1 && len(unnamed) == 1 {
 		results[0] = l.settleForLeaver(ctx, writes[0], results[0])
 	}

@@ -16,6 +16,7 @@ type pauses struct {
 
 	mu             sync.Mutex // For changes.
 	beatAt, wokeAt atomic.Int64
+	stalledAt      atomic.Int64 // The end of the last gap that could outlast a short timeout.
 }
 
 func (p *pauses) watch(ctx context.Context) {
@@ -31,7 +32,15 @@ func (p *pauses) beat() {
 	if p.overdue(now) {
 		p.wokeAt.Store(int64(now))
 	}
+	if last := shard.Instant(p.beatAt.Load()); last != 0 && now.Sub(last) > quietTime {
+		p.stalledAt.Store(int64(now))
+	}
 	p.beatAt.Store(int64(now))
+}
+
+func (p *pauses) stalledSince(t shard.Instant) bool {
+	p.beat() // The caller may have woken before watch did.
+	return shard.Instant(p.stalledAt.Load()) > t
 }
 
 func (p *pauses) overdue(now shard.Instant) bool {

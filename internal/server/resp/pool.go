@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 // poolAbove is how many lanes must be writing on the node before they look for company.
@@ -29,15 +30,10 @@ type pooledWrite struct {
 	write    shard.Write
 	lanes    []*lane
 	bytes    int
-	deserted bool // One of its clients has left before it had an answer.
+	openedAt shard.Instant // Zero once it has had a postmark.
+	deserted bool          // One of its clients has left before it had an answer.
 	done     chan struct{}
 	result   result
-}
-
-// wanted is false once any of its clients has left.
-func (w *pooledWrite) wanted() bool {
-	w.deserted = w.deserted || slices.ContainsFunc(w.lanes, func(l *lane) bool { return !l.waits() })
-	return !w.deserted
 }
 
 // settleDeserted finds out what became of an entry that is not to be repeated, for the clients that
@@ -69,7 +65,7 @@ func (p *pool) join(l *lane, jobs []*job) share {
 	defer p.mu.Unlock()
 	w := *open
 	if w == nil || len(w.write.Ops)+ops > shard.MaxBatchKeys || w.bytes+bytes > maxMergedBytes {
-		w = &pooledWrite{write: shard.Write{Ops: make([]shard.Op, 0, max(ops, p.usual))}, done: make(chan struct{})}
+		w = &pooledWrite{write: shard.Write{Ops: make([]shard.Op, 0, max(ops, p.usual))}, openedAt: clock.Now(), done: make(chan struct{})}
 		*open = w
 	}
 	first := len(w.write.Ops)
@@ -106,7 +102,7 @@ func (b *backend) sendPooled(ctx context.Context, id shard.ID, w *pooledWrite) {
 	}
 	p.mu.Unlock()
 	w.write.ID = b.newID(id)
-	w.result = b.change(ctx, id, []shard.Write{w.write}, w.write.Urgent, w.wanted)[0]
+	w.result = b.change(ctx, id, []shard.Write{w.write}, w.write.Urgent, w)[0]
 	if w.deserted && w.result.unsettled() {
 		w.settleDeserted(ctx)
 	}
@@ -137,6 +133,9 @@ func (l *lane) writePooled(ctx context.Context, jobs []*job) result {
 		if refusal := l.obstacle(ctx); refusal != nil {
 			return result{refusal: refusal}
 		}
+		if l.client.mayHaveLeft() {
+			return l.writeAlone(ctx, jobs)
+		}
 		s := l.pools[l.shard].join(l, jobs)
 		if s.first == 0 {
 			l.sendPooled(ctx, l.shard, s.pooledWrite)
@@ -145,6 +144,10 @@ func (l *lane) writePooled(ctx context.Context, jobs []*job) result {
 			return r
 		}
 	}
+	return l.writeAlone(ctx, jobs)
+}
+
+func (l *lane) writeAlone(ctx context.Context, jobs []*job) result {
 	return l.write(ctx, shard.Write{Ops: appendOps(nil, jobs)})[0]
 }
 
@@ -156,7 +159,7 @@ func (l *lane) startPooled() bool {
 	if troubled || l.jobs[0].kind != plainWrite || mergeable(l.jobs) < len(l.jobs) || l.bar(l.jobs[0], l.login.present()) != nil {
 		return false
 	}
-	if l.claims.against(l.jobs) != nil {
+	if l.claims.against(l.jobs) != nil || l.client.mayHaveLeft() {
 		return false
 	}
 	l.writers.Add(1)

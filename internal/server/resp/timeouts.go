@@ -28,9 +28,13 @@ type patience struct {
 	hungUp   bool
 	timedOut bool   // That was long after its last bytes, or while a request stood still.
 	overdue  bool   // It had waited for longGap by then. Over TLS its last bytes come with the hang-up.
+	unclear  bool   // It came with the end of TLS, and perhaps long after the last command.
 	halted   bool   // A gateway has not repeated the present request, because of its hang-up.
 	yielded  bool   // Some lane has left jobs for another pass.
 	lateEnd  offset // The commands before this have waited while a request took nearly all its time.
+
+	heardAt  shard.Instant // When the last bytes before its hang-up came, at the earliest.
+	yieldsAt shard.Instant // Of its last postmark.
 }
 
 // beginBatch takes whether more input waits behind the batch.
@@ -49,21 +53,21 @@ func (p *presence) slow() bool { return clock.Now().Sub(p.owedSince) > slowPipel
 
 // ask returns what the kernel knows, and whether that shows that the client waits no more.
 func (p *presence) ask() (caller link.Caller, quit bool) {
+	asked := clock.Now()
 	caller = link.CallerOf(p.socket)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if caller.Gone && !p.hungUp {
-		p.hungUp, p.timedOut, p.overdue = true, p.waitBefore(caller) > quietTime, clock.Now().Sub(p.owedSince)-p.excused > longGap
+		p.hungUp, p.timedOut, p.overdue = true, caller.Silent-max(p.excused, caller.Unheard) > quietTime, clock.Now().Sub(p.owedSince)-p.excused > longGap
+		p.heardAt = asked.Add(-caller.Silent - kernelTick)
+		p.unclear = p.secure && !p.endedPromptly()
 	}
 	return caller, caller.Reset || p.timedOut
 }
 
-// waitBefore returns how long a client may have waited before its hang-up.
-func (p *presence) waitBefore(hungUp link.Caller) time.Duration {
-	if p.secure { // Its last bytes may only be the end of TLS, so the commands can be of any age.
-		return hungUp.Silent - p.excused
-	}
-	return hungUp.Silent - max(p.excused, hungUp.Unheard)
+// endedPromptly reports that the last bytes are known to have come right behind the commands in hand.
+func (p *presence) endedPromptly() bool {
+	return p.heardAt.Sub(p.owedSince).Abs() <= quietTime && !p.pauses.stalledSince(p.owedSince.Add(-quietTime))
 }
 
 // dateHangUp comes before late replies are sent, since the client's acknowledgement hides when a hang-up came.

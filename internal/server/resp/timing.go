@@ -133,7 +133,7 @@ const (
 
 // For pauses.go.
 const (
-	pulsePeriod = longGap / 5
+	pulsePeriod = quietTime / 2
 )
 
 // For pool.go.
@@ -200,6 +200,8 @@ const (
 	slowPipeline = time.Second
 	// recentLook is for how long lanes rely on the look that their window has taken.
 	recentLook = time.Millisecond
+	// kernelTick is the coarsest step in which a kernel dates packets.
+	kernelTick = 10 * time.Millisecond
 )
 
 // For tokens.go.

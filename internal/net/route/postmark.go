@@ -1,0 +1,37 @@
+package route
+
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// A primary refuses an attempt that a later write of its keys has overtaken (W5). It cannot tell whether
+// the later one is from the same client, which has given the first up. The sender can, and posts the write
+// anew if its client still waits. See journal/postmarks.md.
+
+// firstGrace is how much later another write may be sent, and still come first. It covers the usual jitter.
+const firstGrace = 20 * time.Millisecond
+
+// repost follows a primary's refusal of a write that was overtaken. Once that has happened twice the way
+// is slow for good, and the grace covers it. So a key that others keep writing starves nobody.
+func (r *Router) repost(c *call, now shard.Instant) {
+	grace := firstGrace
+	if c.reposted {
+		grace += 2 * now.Sub(c.sentAt)
+	}
+	mark := c.plan.Postmark(grace)
+	if mark.Yields <= c.postmark.Yields || !c.plan.Wanted() {
+		c.last.Code = wire.Unavailable
+		r.fail(c, c.last)
+		return
+	}
+	c.postmark, c.reposted, c.setBack = mark, true, true
+	r.sendWrite(c, now)
+}
+
+// translate puts a postmark on the node's clock. Both times then lie about one way's trip later than they were.
+func (s *stamper) translate(mark shard.Postmark) shard.Postmark {
+	return shard.Postmark{Sent: s.clock.older.latest(mark.Sent), Yields: s.clock.best.earliest(mark.Yields).Add(s.distance)}
+}

@@ -1,0 +1,57 @@
+package route
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// slowWayToAHotKey returns a router whose writes reach the primary late, through a forwarder. Others write their key all the time.
+func slowWayToAHotKey(t *testing.T, level shard.Level) *Router {
+	f := newFakeCluster(t)
+	layout := *f.layout.Load()
+	layout.Level, layout.Version = level, layout.Version+1
+	f.layout.Store(&layout)
+	for _, n := range f.nodes {
+		n.forwarder.SetLayout(&layout)
+	}
+	f.nodes[0].behave(func(req *wire.Request, response *wire.Response) bool {
+		if mark := req.Write.Postmark; mark != (shard.Postmark{}) {
+			if time.Sleep(4 * firstGrace); clock.Now() > mark.Yields {
+				response.Refusal = *wire.Refuse(wire.Conflict, "overtaken")
+			}
+		}
+		return true
+	})
+	return f.dial(t, Options{Region: "near"})
+}
+
+func postmarkOfNow(grace time.Duration) shard.Postmark {
+	return shard.Postmark{Sent: clock.Now(), Yields: clock.Now().Add(grace)}
+}
+
+func TestAnOvertakenWriteIsPostedAnewOnlyForAClientThatWaits(t *testing.T) {
+	left := postmarkOfNow(0)
+	for name, test := range map[string]struct {
+		level    shard.Level
+		wanted   bool
+		postmark func(time.Duration) shard.Postmark
+		lands    bool
+	}{
+		"it waits":              {shard.Level4, true, postmarkOfNow, true},
+		"it has left":           {shard.Level4, false, postmarkOfNow, false},
+		"it may have left":      {shard.Level4, true, func(time.Duration) shard.Postmark { return left }, false},
+		"an older node is left": {shard.Level3, true, func(time.Duration) shard.Postmark { return left }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			plan := Plan{Timeout: patient, Wanted: func() bool { return test.wanted }, Postmark: test.postmark}
+			if result := slowWayToAHotKey(t, test.level).Do(t.Context(), put("k"), plan); (result.Err == nil) != test.lands {
+				t.Errorf("got %v", result.Err)
+			}
+		})
+	}
+}

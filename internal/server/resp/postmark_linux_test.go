@@ -1,0 +1,102 @@
+package resp
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/fault"
+)
+
+// dialWriter uses TLS and a token if the cluster needs them.
+func dialWriter(t *testing.T, cluster *devcluster.Cluster, addr string) *client {
+	c := dial(t, addr)
+	if cluster.Credentials != nil {
+		c.Conn = tls.Client(c.Conn, &tls.Config{InsecureSkipVerify: true})
+		c.replies = bufio.NewReader(c.Conn)
+		token, _ := os.ReadFile(filepath.Join(cluster.ClientCredentials(), auth.TokenFile))
+		c.play("AUTH " + strings.TrimSpace(string(token)) + " => +OK")
+	}
+	return c
+}
+
+func TestAWriteThatIsHeldOnItsWayDoesNotUndoALaterOne(t *testing.T) {
+	t.Parallel()
+	kinds := []struct{ given, later, check string }{
+		{"SET KEY old", "SET KEY new => +OK", "GET KEY => 'new'"},
+		{"SET KEY old", "DEL KEY => #", "EXISTS KEY => :0"},
+		{"SET KEY old", "CS.DELTAG TAG => ...", "EXISTS KEY => :0"},
+		{"DEL KEY", "SET KEY new => +OK", "GET KEY => 'new'"},
+		{"CS.DELTAG TAG", "SET KEY new => +OK", "GET KEY => 'new'"},
+		{"HSET KEY f old", "HSET KEY f new => #", "HGET KEY f => 'new'"},
+		{"CS.SET KEY old ID KEY\r\nCS.SET KEY older", "SET KEY new => +OK", "GET KEY => 'new'"},
+		{"MULTI\r\nSET KEY2 old\r\nSET KEY old\r\nEXEC", "SET KEY new => +OK", "GET KEY => 'new'"},
+	}
+	for name, secure := range map[string]bool{"plain": false, "TLS": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, GatewaysPerRegion: 1, Faults: true, Secure: secure})
+			follower, other := cluster.Nodes[3], dialWriter(t, cluster, cluster.Nodes[0].RESP)
+			servers := []string{follower.RESP, cluster.Gateways[0].RESP} // The follower forwards the gateway's writes.
+			var cut fault.Rules
+			for _, n := range cluster.Nodes {
+				cut.MuteTo = append(cut.MuteTo, shard.NodeID(n.Name))
+			}
+			clients := make([]*client, 10*len(kinds)) // So many that some share an entry.
+			for i := range clients {
+				clients[i] = dialWriter(t, cluster, servers[i/len(kinds)%len(servers)])
+				clients[i].play("SET warm 1 => +OK")
+			}
+			patient := []*client{dialWriter(t, cluster, servers[0]), dialWriter(t, cluster, servers[1])}
+			spell := func(i int, script string) string {
+				return strings.NewReplacer("KEY", fmt.Sprintf("{t%d}k", i), " TAG", fmt.Sprint(" t", i)).Replace(script)
+			}
+			if err := follower.SetFaults(cut); err != nil {
+				t.Fatal(err)
+			}
+			for i, c := range clients {
+				c.send(spell(i, kinds[i%len(kinds)].given) + "\r\n")
+			}
+			time.Sleep(3 * quietTime) // Their timeout.
+			var later, checks []string
+			for i, c := range clients {
+				_ = c.Close()
+				later, checks = append(later, spell(i, kinds[i%len(kinds)].later)), append(checks, spell(i, kinds[i%len(kinds)].check))
+			}
+			for _, c := range patient {
+				c.send("INCR n\r\n")
+			}
+			time.Sleep(quietTime)
+			other.playAtOnce(strings.Join(later, "\n") + "\nINCR n => #")
+			if err := follower.SetFaults(fault.Rules{}); err != nil {
+				t.Fatal(err)
+			}
+			for _, c := range patient { // Their writes were held behind the others.
+				c.expect("a client that waits", c.receive(), "#")
+			}
+			other.playAtOnce(strings.Join(checks, "\n") + "\nGET n => '3'")
+		})
+	}
+}
+
+// The server comes to the connection late.
+func TestAHalfCloseOverTLSThatIsSeenLateStillWrites(t *testing.T) {
+	t.Parallel()
+	for _, gateway := range []bool{false, true} {
+		u := newUnserved(t, Options{Gateway: gateway, Authorize: func(string) auth.Access { return auth.ReadWrite }})
+		u.send("AUTH token\r\nSET a 1\r\nSET b 1\r\n")
+		u.hangUp(t)
+		time.Sleep(2 * quietTime)
+		u.accept().serve()
+		u.expect("the script", strings.Join(u.receiveMany(3), " "), "+OK +OK +OK")
+	}
+}

@@ -1,0 +1,30 @@
+# Postmarks
+
+An attempt that the network held [landed over its client's next write](bugs/held-attempt-lands-later.md). Only the primary sees both writes, and only the first one's server knows whether its client has left.
+So the primary refuses a write that was overtaken, and the server repeats it if the client still waits. The question was how to say "overtaken".
+
+| Option | Outcome |
+|---|---|
+| The write names a position, and fails if its key has a later version | Built by the tester for plain puts: 0 of 24 keys went back. But every blind put needs a lookup, and the delete of an absent key leaves no version. A gateway's positions can be minutes old, and a far writer of a hot key never has the newest. |
+| The same, only for attempts above some age | Not built. It needs a time anyway, and keeps the lookups. |
+| Skip the overtaken put, and answer `OK` | Not built. It starves nobody, but suits only a put behind a put, and a feed would lack a confirmed write. |
+| Compare with when the other write arrived | Not built. In a long queue before the primary, every write of a hot key would be refused though none had changed places. |
+| Compare with when the other write was sent | Chosen. It needs no lookup and no position, and routers already put deadlines on each node's clock. 0 of 24 keys went back. |
+
+The primary keeps the latest sending time for each key and tag in a table of 16,384 slots. A slot also keeps the latest time of whatever it has displaced, so forgetting can only cause a needless repeat.
+The check comes before a write is held for the time of day, since held writes keep their order.
+
+It is a refusal, and not a failed condition. A repeat's failure is logged, and would take an id that the caller chose.
+
+## The grace
+
+With no grace, two servers that write one hot key would refuse each other at every jitter, and one with a slower way would never get through. To let it through without a grace, the primary would have to stop the key for a round trip to each far writer.
+So another write may be sent up to 20 ms later and still come first. After two refusals the grace is twice what the last attempt took.
+What remains is a client that gives up and writes again within the grace, while the network holds that very attempt. For a write that starts at once, that takes a timeout of under 20 ms.
+
+A primary takes no sending time that lies in its own future, or one poor reading of its clock would bar a key for seconds. So it cannot order two writes that both waited while its clock stood still.
+
+## The other rules about hang-ups
+
+Only [the one for TLS](bugs/tls-half-close-is-refused.md) became needless. [A gateway's own order](gateway-hang-ups.md) has no grace, covers hang-ups that look like a half-close, and holds below level 4.
+The rules for writes that have yet to start decide whether a client still waits, which a postmark takes as given. Brief attempts also bound a late write to a key that nobody has written since.
