@@ -1,11 +1,14 @@
 package backup
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 func TestStraysAreAwaitedForAsLongAsAPrimaryStalls(t *testing.T) {
@@ -25,5 +28,32 @@ func TestStraysAreAwaitedForAsLongAsAPrimaryStalls(t *testing.T) {
 	must(t, <-done)
 	if had := time.Since(resumed); had < drainTime {
 		t.Errorf("the nodes had %v to read their sockets, want %v", had, drainTime)
+	}
+}
+
+func TestALineThatContinuesAStoredKeyOfAnotherTypeIsTheLastToBeRead(t *testing.T) {
+	t.Parallel()
+	c := connect(t, devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 4}), "")
+	want := table{}
+	for i := range 6 { // More than one read can return.
+		want[fmt.Sprint("{t}", i)] = cell{value: strings.Repeat("v", shard.MaxValueBytes)}
+	}
+	_, err := c.Import(t.Context(), want.lines(), 1)
+	must(t, err)
+	const bad = 1001
+	var text strings.Builder
+	for line := 1; line < 2*bad; line++ {
+		if line >= bad && line < bad+6 {
+			fmt.Fprintf(&text, `{"key":"{t}%d","type":"set","continues":true,"members":[{"name":"m"}]}`+"\n", line-bad)
+			continue
+		}
+		if fmt.Fprintf(&text, `{"key":"%d","value":"v"}`+"\n", line); line < bad {
+			want[fmt.Sprint(line)] = cell{value: "v"}
+		}
+	}
+	done, err := c.Import(t.Context(), strings.NewReader(text.String()), 1)
+	exported(t, c).mustEqual(t, want)
+	if wantError(t, err, `line 1001: it continues the key "{t}0"`); done.Through != bad-1 {
+		t.Errorf("the import reports line %d as its last, want %d", done.Through, bad-1)
 	}
 }

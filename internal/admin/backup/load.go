@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -49,7 +50,7 @@ func (c *Cluster) load(ctx context.Context, before Line, source func(emitter) er
 func (c *Cluster) loadWith(
 	ctx context.Context, locks []*lock, before Line, source func(emitter) error, stored func(context.Context, Loaded) error,
 ) (Loaded, error) {
-	in := &inbox{distinct: locks != nil}
+	in := new(inbox)
 	in.changed.L = &in.mu
 	defer in.close(nil)
 	writing, cancel := withGrace(ctx)
@@ -58,15 +59,22 @@ func (c *Cluster) loadWith(
 	go func() { in.close(source(in.put)) }()
 	for done, r := (Loaded{Through: before}), (round{}); ; {
 		var err error
-		if r, err = in.take(r); r.Rows == 0 {
+		if r, err = in.take(r); len(r.rows) == 0 {
 			return done, err
 		}
+		var types keyTypes
+		if locks == nil { // A restore meets only its own rows.
+			if types, err = c.typesOf(writing, r.continued()); err != nil {
+				return done, err
+			}
+		}
+		kept, badLine := r.merge(types, locks != nil)
 		if err := c.writeItems(writing, r.rows, locks); err != nil {
 			return done, err
 		}
-		done.add(r.Loaded)
-		done.Through = r.Through
-		if err := stored(writing, done); err != nil {
+		done.add(kept)
+		done.Through = max(done.Through, kept.Through)
+		if err := cmp.Or(stored(writing, done), badLine); err != nil {
 			return done, err
 		}
 	}

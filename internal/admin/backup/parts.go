@@ -131,11 +131,14 @@ type visitor func(item) error
 func (visitor) begin() error         { return nil }
 func (v visitor) add(row item) error { return v(row) }
 
-// BeginRestore is Restore up to the first row. It checks no file of rows.
+// BeginRestore is Restore up to the first row.
 func (c *Cluster) BeginRestore(ctx context.Context, from Origin, resume bool) error {
 	r, err := c.newRestore(ctx, from)
 	if err != nil {
 		return err
+	}
+	for i := range r.replays {
+		r.replays[i].dry = true
 	}
 	if err = r.start(ctx, resume); err == nil {
 		err = r.prepare(ctx)

@@ -129,10 +129,10 @@ func (s *source) take(r *replay, e datedEntry) error {
 		return r.broken()
 	case e.date > r.at:
 		r.done = true
-	case r.dry:
-		r.last = e.Point
 	default:
-		r.last, r.pending = e.Point, e.appendTo(r.pending)
+		if r.last = e.Point; !r.dry {
+			r.pending = e.appendTo(r.pending)
+		}
 		for effect := range e.Effects() {
 			s.manifest.Shards[e.shard].Collections = s.manifest.Shards[e.shard].Collections || effect.Type.IsCollection()
 		}

@@ -37,9 +37,6 @@ func (c *Cluster) Restore(ctx context.Context, from Origin, resume bool) (Loaded
 		return Loaded{}, err
 	}
 	defer r.close()
-	if err := r.check(ctx, r.missingParts(), c.progress); err != nil {
-		return Loaded{}, err
-	}
 	if err := r.start(ctx, resume); err != nil {
 		return Loaded{}, r.explain(err)
 	}
@@ -50,9 +47,12 @@ func (c *Cluster) Restore(ctx context.Context, from Origin, resume bool) (Loaded
 	return done, r.reportOpened()
 }
 
-// start takes the locks, and gives the cluster the backup's homes.
+// start checks the files, takes the locks, and gives the cluster the backup's homes.
 func (r *restore) start(ctx context.Context, resume bool) error {
 	if err := r.requireCovered(firstShards(len(r.counts))); err != nil {
+		return err
+	}
+	if err := r.check(ctx, r.missingParts(), r.progress); err != nil {
 		return err
 	}
 	if r.cut != nil {

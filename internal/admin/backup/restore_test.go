@@ -101,3 +101,12 @@ func TestEveryCopyHasARestoreInWhichNodesDie(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreByGroupsLocksNothingForADamagedBackup(t *testing.T) {
+	t.Parallel()
+	c, dir := connect(t, devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 2}), ""), t.TempDir()
+	writeUsers(t, dir, 1, 2)
+	must(t, os.Truncate(partPath(dir, 1), 10))
+	wantError(t, c.BeginRestore(t.Context(), folder(dir), false), "damaged")
+	exported(t, c).mustEqual(t, table{})
+}

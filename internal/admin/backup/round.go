@@ -1,73 +1,88 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
-	"time"
+
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-// round is the rows that are written together. It holds only one for
-// each key, so its batches may commit in any order.
+// round is the rows that are written together, and their lines.
 type round struct {
 	rows  []item
-	index map[string]int // Of the rows whose keys may come again.
+	lines []Line
 	bytes int
-	Loaded
 }
 
-func (r *round) put(row item, mayRepeat bool) error {
-	if !mayRepeat {
-		r.rows = append(r.rows, row)
-		return nil
-	}
-	switch i, repeated := r.index[string(row.Key)]; {
-	case !repeated:
-		if r.index == nil {
-			r.index = map[string]int{}
+// continued returns the keys of the rows that may add to what the cluster holds.
+func (r *round) continued() (keys [][]byte) {
+	for i, row := range r.rows {
+		if row.continues && (i == 0 || !bytes.Equal(row.Key, r.rows[i-1].Key)) {
+			keys = append(keys, row.Key)
 		}
-		r.index[string(row.Key)], r.rows = len(r.rows), append(r.rows, row)
-	case !row.continues:
-		r.rows[i] = row
-	case row.Type != r.rows[i].Type:
-		return fmt.Errorf("it continues the key %.100q, which is of another type", row.Key)
-	default:
-		r.rows[i] = r.rows[i].extended(row)
 	}
-	return nil
+	slices.SortFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal)
+}
+
+// merge leaves one row for each key, so that batches may commit in any order. It drops all from a row that
+// continues a key of another type. If distinct, no string's key comes twice, as in a backup.
+func (r *round) merge(stored keyTypes, distinct bool) (kept Loaded, _ error) {
+	rows, index, now := r.rows, map[string]int{}, clock.Wall()
+	r.rows = rows[:0]
+	for n, row := range rows {
+		had, exists := stored[string(row.Key)]
+		i, repeated := index[string(row.Key)]
+		if repeated {
+			had, exists = r.rows[i].Type, true
+		}
+		switch {
+		case row.continues && exists && row.Type != had:
+			return kept, fmt.Errorf("line %d: it continues the key %.100q, which is of another type", r.lines[n], row.Key)
+		case !repeated:
+			if !distinct || row.Type.IsCollection() {
+				index[string(row.Key)] = len(r.rows)
+			}
+			r.rows = append(r.rows, row)
+		case row.continues:
+			r.rows[i] = r.rows[i].extended(row)
+		default:
+			r.rows[i] = row
+		}
+		if kept.Through, kept.Rows = r.lines[n], kept.Rows+1; row.Due(now) {
+			kept.Expired++
+		}
+	}
+	return kept, nil
 }
 
 // inbox hands rounds from the goroutine that reads to the one that writes. The
 // writer takes whatever has come, so a slow input is not held back.
 type inbox struct {
-	mu       sync.Mutex
-	changed  sync.Cond
-	filling  round
-	distinct bool // No string's key comes twice, as in a backup.
-	closed   bool
-	err      error
+	mu      sync.Mutex
+	changed sync.Cond
+	filling round
+	closed  bool
+	err     error
 }
 
 func (in *inbox) put(row item, line Line) error {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	r := &in.filling
-	for !in.closed && (r.Rows >= maxRoundRows || r.bytes >= maxRoundBytes) {
+	for !in.closed && (len(r.rows) >= maxRoundRows || r.bytes >= maxRoundBytes) {
 		in.changed.Wait()
 	}
 	if in.closed {
 		return context.Canceled
 	}
-	if err := r.put(row, !in.distinct || row.Type.IsCollection()); err != nil {
-		return fmt.Errorf("line %d: %w", line, err)
-	}
-	if r.Rows == 0 {
+	if len(r.rows) == 0 {
 		in.changed.Broadcast()
 	}
-	r.Through, r.Rows, r.bytes = line, r.Rows+1, r.bytes+row.cost()
-	if row.ExpiresAt != 0 && int64(row.ExpiresAt) <= time.Now().UnixMilli() {
-		r.Expired++
-	}
+	r.rows, r.lines, r.bytes = append(r.rows, row), append(r.lines, line), r.bytes+row.cost()
 	return nil
 }
 
@@ -75,13 +90,12 @@ func (in *inbox) put(row item, line Line) error {
 func (in *inbox) take(written round) (round, error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	for in.filling.Rows == 0 && !in.closed {
+	for len(in.filling.rows) == 0 && !in.closed {
 		in.changed.Wait()
 	}
 	r := in.filling
-	clear(written.rows)
-	clear(written.index)
-	if in.filling = (round{rows: written.rows[:0], index: written.index}); r.Rows == 0 {
+	clear(written.rows[:len(written.lines)])
+	if in.filling = (round{rows: written.rows[:0], lines: written.lines[:0]}); len(r.rows) == 0 {
 		return r, in.err
 	}
 	in.changed.Broadcast()
