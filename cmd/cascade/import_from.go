@@ -53,7 +53,7 @@ func newRedisSource(cmd *cobra.Command) *redisSource {
 	flags.StringVar(&s.from, "from", "", "an RDB file, or the `URL` redis[s]://[USER:PASSWORD@]HOST:PORT; $REDISCLI_AUTH may give the password")
 	flags.BoolVar(&s.follow, "follow", false, "go on with the server's changes until interrupted")
 	flags.Uint32Var(&s.database, "database", 0, "the `number` of the source's database (default the URL's, or 0)")
-	flags.StringArrayVar(&s.sentinels, "from-sentinel", nil, "the `URL` of a Sentinel that watches the server, once for each; or none")
+	flags.StringArrayVar(&s.sentinels, "from-sentinel", nil, "the `URL` of a Sentinel that watches the server, once for each, or none; $CASCADE_SENTINEL_AUTH may give the password")
 	flags.BoolVar(&s.isPrimary, "from-is-primary", false, "your word that the programs write to this source, and that no other server has taken its place")
 	flags.StringVar(&s.ca, "from-ca", "", "`file` with the authority of the server's certificate (default the system's)")
 	flags.StringVar(&s.certificate, "from-cert", "", "`file` with a certificate to show the server")
@@ -155,6 +155,7 @@ func (s *redisSource) assurance() (migrate.Assurance, error) {
 		if err != nil {
 			return said, err
 		}
+		server.Password = cmp.Or(server.Password, os.Getenv("CASCADE_SENTINEL_AUTH"))
 		said.Sentinels = append(said.Sentinels, server)
 	}
 	return said, nil

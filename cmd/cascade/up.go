@@ -16,7 +16,7 @@ func newUpCommand() *cobra.Command {
 		Short: "Run several nodes on this machine, and restart any that dies",
 		Long: `Run several nodes of a cluster on this machine, and restart any that dies.
 
-Node i is named HOST-i, keeps its data in DIR/nodes and logs to DIR/logs. It listens
+Node i is named NAME-i, keeps its data in DIR/nodes and logs to DIR/logs. It listens
 on base-port + 16 + 4i, and on the next two ports for RESP and HTTP.`,
 		Example: `  cascade up --nodes 4 --region eu-west --bind 10.0.0.7 --credentials /etc/cascade/node \
       --control 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000`,
@@ -31,7 +31,8 @@ on base-port + 16 + 4i, and on the next two ports for RESP and HTTP.`,
 	f := cmd.Flags()
 	f.StringVar(&m.Dir, "dir", defaultDataDir, "`folder` for all data and logs")
 	f.IntVar(&m.Nodes, "nodes", 1, "nodes to run")
-	f.StringVar(&m.Host, "host", hostName(), "this machine's name; it must be unique in the cluster")
+	f.StringVar(&m.Host, "host", hostName(), "the physical machine; virtual machines that share one must give the same")
+	f.StringVar(&m.Name, "name", "", "what the nodes are named after; it must be unique in the cluster, and stay the same (default --host)")
 	f.BoolVar(&m.SeparateHosts, "separate-hosts", false, "count each node as a host, so that a sync set may lie on one machine")
 	f.StringVar((*string)(&m.Region), "region", defaultRegion, "this machine's region")
 	f.StringVar(&m.Bind, "bind", "127.0.0.1", "`IP` address to listen on")

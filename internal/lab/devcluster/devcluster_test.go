@@ -232,3 +232,11 @@ func TestSuperviseRestartsANode(t *testing.T) {
 		t.Error("the node outlived its supervisor")
 	}
 }
+
+func TestMachinesOnOneHostNameTheirNodesApart(t *testing.T) {
+	t.Parallel()
+	m := Machine{Dir: t.TempDir(), Nodes: 1, Host: "rack", Name: "guest", Region: "r", Bind: loopback}
+	if line := strings.Join(m.supervised(portRange{1, 1}, 0).Argv, " "); !strings.Contains(line, "--id guest-0 ") || !strings.Contains(line, "--host rack ") {
+		t.Errorf("the node gets %s", line)
+	}
+}

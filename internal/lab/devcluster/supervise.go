@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,7 +29,8 @@ type Machine struct {
 	Binary string // Default: this executable.
 	Dir    string
 	Nodes  int
-	Host   string // Node i is named Host-i.
+	Host   string
+	Name   string // Node i is named Name-i. Default: Host.
 	// DefaultHost says that Host is only the host name. The nodes then find their machine themselves.
 	DefaultHost bool
 	// SeparateHosts counts each node as a host, so that a sync set may lie
@@ -46,6 +48,19 @@ type Machine struct {
 	RESPReadOnly  bool
 	EraseWithin   time.Duration
 	Credentials   string // The nodes' folder. Empty is allowed only on loopback.
+}
+
+func (m Machine) nodeName(i int) string { return fmt.Sprintf("%s-%d", cmp.Or(m.Name, m.Host), i) }
+
+// supervised returns node i, which has yet to start.
+func (m Machine) supervised(ports portRange, i int) *Node {
+	id := m.nodeName(i)
+	if m.SeparateHosts {
+		m.Host = id
+	} else if m.DefaultHost {
+		m.Host = ""
+	}
+	return m.node(id, ports, i)
 }
 
 // Supervise runs the machine's nodes until ctx ends, and restarts any that dies.
@@ -74,13 +89,7 @@ func Supervise(ctx context.Context, m Machine, log *slog.Logger) (err error) {
 		return err
 	}
 	for i := range m.Nodes {
-		id, place := fmt.Sprintf("%s-%d", m.Host, i), m
-		if m.SeparateHosts {
-			place.Host = id
-		} else if m.DefaultHost {
-			place.Host = ""
-		}
-		n := place.node(id, ports, i)
+		n := m.supervised(ports, i)
 		if err := n.Restart(); err != nil {
 			return err
 		}
@@ -112,7 +121,7 @@ func (m Machine) check(ports portRange) error {
 	if dev, _ := readSettings(m.Dir); dev != nil {
 		return fmt.Errorf("%s belongs to a cluster of \"cascade dev\"; choose another folder", m.Dir)
 	}
-	first := placement.Node{ID: shard.NodeID(m.Host + "-0"), Region: m.Region, Host: m.Host, Addr: m.Bind}
+	first := placement.Node{ID: shard.NodeID(m.nodeName(0)), Region: m.Region, Host: m.Host, Addr: m.Bind}
 	return errors.Join(first.Check(), ports.check())
 }
 
