@@ -13,6 +13,12 @@ import (
 // harmless are the replicated commands that change no key.
 var harmless = []string{"ping", "replconf", "multi", "exec", "publish", "spublish", "script", "function"}
 
+// indexing are those of the search module that change no key. It has each with a leading "_" too. Dropping an index may delete keys.
+var indexing = []string{
+	"ft.create", "ft._createifnx", "ft._restoreifnx", "ft.alter", "ft._alterifnx", "ft.synupdate", "ft.dictadd", "ft.dictdel",
+	"ft.aliasadd", "ft._aliasaddifnx", "ft.aliasdel", "ft._aliasdelifx", "ft.aliasupdate",
+}
+
 // crosses reports a command that may write to another database than its own.
 func crosses(name string) bool { return name == "move" || name == "copy" }
 
@@ -38,7 +44,7 @@ func (r *replay) take(command value) error {
 	case name == "select":
 		r.selected = rdb.Database(command.at(1).number())
 		return nil
-	case slices.Contains(harmless, name), name == "flushdb" && r.selected != r.Database:
+	case slices.Contains(harmless, name), slices.Contains(indexing, strings.TrimPrefix(name, "_")), name == "flushdb" && r.selected != r.Database:
 		return nil
 	case name == "restore-asking", name == "cluster" && strings.EqualFold(string(command.at(1).text), "setslot"):
 		return errResharded

@@ -23,6 +23,9 @@ func (r *reader) skipForeign(e encoding) string {
 	case !redis && e == valkeyExpiringHash:
 		r.repeat(func() { r.skipStrings(2); r.skip(timeBytes) })
 		return expiringHash
+	case !redis && e == valkeyPathHash:
+		r.repeat(func() { r.skipStrings(1); r.repeat(func() { r.skipStrings(2) }) })
+		return "a path hash"
 	case redis && e == redisExpiringHash:
 		r.skip(timeBytes)
 		r.repeat(func() { r.skipLengths(1); r.skipStrings(2) })
@@ -71,10 +74,21 @@ func (r *reader) skipStream(e encoding) {
 	}
 }
 
-// skipModule passes a module's id, and its fields, each of which follows its kind.
+// skipModule passes a module's id and its fields.
 func (r *reader) skipModule() {
-	const end, signed, unsigned, float, double, text = 0, 1, 2, 3, 4, 5
 	r.skipLengths(1)
+	r.skipFields()
+}
+
+// skipKeyData passes the class and the fields of each module that keeps data on a key.
+func (r *reader) skipKeyData() {
+	const classBytes = 4
+	r.repeat(func() { r.skip(classBytes); r.skipFields() })
+}
+
+// skipFields passes a module's fields, each of which follows its kind.
+func (r *reader) skipFields() {
+	const end, signed, unsigned, float, double, text = 0, 1, 2, 3, 4, 5
 	for kind := r.length(); kind != end; kind = r.length() {
 		switch kind {
 		case signed, unsigned:

@@ -47,6 +47,7 @@ const (
 
 // The records that are no keys.
 const (
+	recordKeyData     = 243 // A module's, on the next key. Valkey gives the number to slots that are arriving.
 	recordSlotSizes   = 244
 	recordFunctions   = 245
 	recordModuleData  = 247
@@ -75,6 +76,8 @@ type Summary struct {
 
 // ErrOnlyABase reports the snapshot with which an append-only file begins.
 var ErrOnlyABase = errors.New("it is the base of an append-only file, and lacks every write since the last rewrite; import from its server, or run SAVE there and import that file")
+
+var errSlotsArriving = errors.New("it was saved while slots were moving to its server, so it has only some of their keys; save it again while the cluster is at rest")
 
 // Read visits the keys of a snapshot.
 func Read(snapshot *io.SectionReader, visit Visitor) (sum Summary, _ error) {
@@ -111,6 +114,11 @@ func Read(snapshot *io.SectionReader, visit Visitor) (sum Summary, _ error) {
 			r.skip(1)
 		case recordModuleData:
 			r.skipModule()
+		case recordKeyData:
+			if r.version >= firstOfValkey {
+				return sum, errSlotsArriving
+			}
+			r.skipKeyData()
 		case recordEnd:
 			return sum, r.end()
 		default:
@@ -191,7 +199,12 @@ func ReadDump(key *Key, dump []byte, visit Visitor) error {
 		return ErrDamaged
 	}
 	r := &reader{in: bufio.NewReaderSize(bytes.NewReader(dump), min(size, bufferBytes)), left: int64(size), version: version(binary.LittleEndian.Uint16(dump[size:]))}
-	err := r.visit(encoding(r.byte()), key, visit)
+	record := r.byte()
+	if record == recordKeyData && r.version < firstOfValkey {
+		r.skipKeyData()
+		record = r.byte()
+	}
+	err := r.visit(encoding(record), key, visit)
 	if errors.Is(err, errUnknown) {
 		key.Foreign = "of a kind that is too new"
 		return visit(key)

@@ -2,6 +2,7 @@ package rdb
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -104,5 +105,21 @@ func TestAHashWhoseLastDeadlineHasGoneIsAHash(t *testing.T) {
 		if got != want || err != nil {
 			t.Errorf("got %q, want %q: %v", got, want, err)
 		}
+	}
+}
+
+// No server that the tests can run makes these records, so they are spelt out from the servers' sources.
+func TestRecordsThatTheServersNumberDifferently(t *testing.T) {
+	const keyData, plain, end = "\xf3\x01SPEC\x02\x07\x05\x01x\x00", "\x00\x01k\x01v", "\xff\x00\x00\x00\x00\x00\x00\x00\x00"
+	var got []string
+	visit := func(key *Key) error { got = append(got, describe(key)); return nil }
+	_, redisErr := Read(open([]byte("REDIS0013"+keyData+plain+end)), visit)
+	dumpErr := ReadDump(new(Key), []byte(keyData+"\x00\x01d\x0d\x00checksum"), visit)
+	_, valkeyErr := Read(open([]byte("VALKEY081\x17\x01p\x01\x02/a\x01\x01f\x01w"+plain+end)), visit)
+	if err, want := errors.Join(redisErr, dumpErr, valkeyErr), []string{"v", "d", "a path hash", "v"}; err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %q and %v, want %q", got, err, want)
+	}
+	if _, err := Read(open([]byte("VALKEY080\xf3\x03job\x01\x00\x05"+plain+end)), visit); !errors.Is(err, errSlotsArriving) {
+		t.Errorf("a snapshot with arriving slots gave %v", err)
 	}
 }

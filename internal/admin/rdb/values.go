@@ -38,6 +38,7 @@ const (
 	stream3           encoding = 21
 
 	valkeyExpiringHash encoding = 22
+	valkeyPathHash     encoding = 23
 
 	redisExpiringHash         encoding = 24
 	redisExpiringListpackHash encoding = 25
