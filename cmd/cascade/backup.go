@@ -78,7 +78,8 @@ acknowledged before the backup began.
 
 With --follow, stay in the foreground and keep adding the logs, so that any moment
 can be restored. It prints a line that starts with "ready" once it has caught up.
-Run it again to go on with the same archive.` + destinationHelp,
+Run it again to go on with the same archive. If the nodes have trimmed their logs
+meanwhile, the archive has a gap, whose moments a restore refuses.` + destinationHelp,
 		Args: cobra.ExactArgs(1),
 	}
 	var f backupFlags

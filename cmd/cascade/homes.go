@@ -60,6 +60,7 @@ func newHomesCommand() *cobra.Command {
 are kept in one region. "cascade tag" and CS.TAG give tags that hash there.
 
 A home's name and slots never change, and it cannot be removed, since keys hold its tags.
+Only a restore, which needs an empty cluster, replaces the homes with its backup's.
 Every node must be running while one is added.
 "cascade status" shows the shards that have not arrived yet.`
 	list.Example = "  cascade homes add all\n  cascade homes point eu-west eu-central"

@@ -17,7 +17,7 @@ func newVerifyCommand() *cobra.Command {
 	var o verify.Options
 	cmd := &cobra.Command{
 		Use:   "verify",
-		Short: "Cause faults under load, and check every promise",
+		Short: "Cause faults under load, and check the promises that clients can see",
 		Long: `Verify runs clients while nodes fail, records all that they send and get back,
 and checks the record. It exits with 0 only if every check held; otherwise it
 keeps the logs and the history, and prints where.

@@ -172,7 +172,7 @@ func (l *Layout) retire(state State, nodes []shard.NodeID) error {
 		delete(l.Transfers, node)
 	}
 	if hosts := countHosts(l.inService()); hosts < shard.FullSet {
-		return fmt.Errorf("that would leave nodes on %d hosts, and a sync set needs %d; add a node first", hosts, shard.FullSet)
+		return fmt.Errorf("that would leave nodes on %d hosts, and a sync set needs %d; name fewer nodes, or add one first", hosts, shard.FullSet)
 	}
 	l.releaseDisks(nodes)
 	return nil

@@ -23,6 +23,7 @@ type Progress struct {
 	Astray  []shard.ID                       `json:"off_plan"` // Their members are not the planned ones.
 	Full    []shard.NodeID                   `json:"full"`     // Their disks hold a step back.
 	Silent  []shard.NodeID                   `json:"silent"`   // They do not answer, and no operator has retired them.
+	Short   []shard.ID                       `json:"short"`    // They lack a member, which keeps a node from leaving their group.
 	// Layouts has the version of each node that answers. It is zero for one that is starting.
 	Layouts map[shard.NodeID]shard.LayoutVersion `json:"-"`
 	// Held says that moves are due, and that the silent nodes keep them from starting.
@@ -106,7 +107,22 @@ func (s *Survey) Progress() Progress {
 			p.Filling, p.Unserved = append(p.Filling, n.ID), p.Unserved+s.unserved(n.ID, shards[group])
 		}
 	}
+	p.Short = s.short(p.Leaving)
 	return p
+}
+
+// short returns the shards that lack a member, in the groups that some nodes are leaving.
+func (s *Survey) short(leaving []Departure) (ids []shard.ID) {
+	groups := map[placement.GroupID]bool{}
+	for _, d := range leaving {
+		groups[s.Layout.GroupOf(d.Node)] = true
+	}
+	for i, home := range s.Layout.Homes {
+		if members := len(s.Config(shard.ID(i)).Members); groups[home.Group] && members > 0 && members < shard.FullSet {
+			ids = append(ids, shard.ID(i))
+		}
+	}
+	return ids
 }
 
 func (s *Survey) astray(id shard.ID, members []shard.NodeID) bool {
@@ -194,6 +210,7 @@ func (p Progress) Print(w io.Writer) {
 	for _, list := range [][2]string{
 		{"Waiting for a group", Named("node", p.Idle)}, {"Waiting for disk space", Named("node", p.Full)},
 		{fmt.Sprintf("Catching up, with %s to go", count(p.Unserved, "shard")), Named("node", p.Filling)},
+		{"Waiting for a third member, so start or add a node", Named("shard", p.Short)},
 		{"Drained", Named("node", in(placement.Drained))}, {"Given up as dead", Named("node", in(placement.Dead))},
 		{"Returning to the planned members once all is calm", Named("shard", p.Astray)},
 	} {

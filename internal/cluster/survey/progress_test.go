@@ -28,3 +28,14 @@ func TestMovesThatAreHeldBackAreNoRest(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovalSaysThatItWaitsForAThirdMember(t *testing.T) {
+	s := surveyOf(func(c copies) { c["n0"].Config = config(2, "n0", "n1") })
+	for _, state := range []placement.State{"", placement.Removing} {
+		var out strings.Builder
+		s.Layout.States = map[shard.NodeID]placement.State{"n4": state}
+		if s.Progress().Print(&out); strings.Contains(out.String(), "third member, so start or add a node: shard 0") != (state != "") {
+			t.Errorf("with n4 in the state %q, the progress is:\n%s", state, &out)
+		}
+	}
+}
