@@ -29,6 +29,7 @@ The time of the last purge is in the folder, or a node that restarts daily would
 
 **The price.** With writes spread over all files, a purge rewrites the whole state. At the default, 86 GB in 56 hours are 0.4 MB/s, beside about 5 MB/s of other compactions.
 
-**What this missed.** Four more places came to light later: [the manifest](bugs/manifest-keeps-deleted-members.md), [receipts](bugs/replies-outlast-erase-within.md), [the heads of sorted sets](bugs/trimmed-member-stays-in-its-head.md) and [the log that comes with a moved copy](bugs/moves-carry-deleted-values.md).
+**What this missed.** Five more places came to light later: [the manifest](bugs/manifest-keeps-deleted-members.md), [receipts](bugs/replies-outlast-erase-within.md), [the heads of sorted sets](bugs/trimmed-member-stays-in-its-head.md), and [the log](bugs/moves-carry-deleted-values.md) and [the files](bugs/shipped-files-carry-deleted-values.md) that come with a moved copy.
 
 **Tests.** `TestDeletedDataLeavesEveryFolderOfAQuietCluster` searches the folders of real processes. `TestExpungeLeavesNoDeletedBytes` has a case for each place in the state.
+`TestWhatAnyCommandStoredIsErasedAfterAMoveAndARestart` has one for each write that `COMMAND` lists. It waits for those whose replies hold the marker only with `-erase-replies`, which takes over three minutes.

@@ -233,7 +233,7 @@ func (e Entry) Receipt() Receipt {
 }
 
 // Date returns the time of day at which its primary took the entry, or zero before Level3. Only archives
-// use it. A LogTime cannot stand in for it, since that loses every pause and takeover.
+// and erasure use it. A LogTime cannot stand in for it, since that loses every pause and takeover.
 func (e Entry) Date() WallTime {
 	r := e.body()
 	r.number()

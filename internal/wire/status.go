@@ -68,6 +68,8 @@ type StoreStatus struct {
 	Boots []shard.BootID `json:"boots,omitempty"`
 	// Conflicts counts the logs that it has kept of copies which another history replaced.
 	Conflicts int `json:"conflicts,omitempty"`
+	// Unerased counts the kept logs that are older than its --erase-within.
+	Unerased int `json:"unerased,omitempty"`
 	// Unkept has the shards whose copies are of another history, and stay because they could not be saved.
 	Unkept []shard.ID `json:"unkept,omitempty"`
 	// Unreached has the addresses of the members that it cannot connect to, or that take no part in the store.

@@ -1,12 +1,15 @@
-# The files in `overwritten/` outlast `--erase-within`
+# Saved logs outlasted `--erase-within` without a word
 
-Status: open.
+Status: fixed.
 
-A review of the manual found it. A node saves a copy of another history to `overwritten/` before it replaces it. A value in such a file stays after its key is deleted, until the operator removes the file.
+**Found by** a review of the manual.
 
-Letting a purge remove them is a few lines, and was rejected. A `conflict-` or `abandoned-` file may be the only record of confirmed writes. An `uncompared-` file usually is not, but the node cannot tell, and `cascade status` does not name it, so nobody may have looked.
-A fix has to report those files first, or prove that the other copies have their entries.
+**How it showed.** A copy that had merely missed a rebuild of the control store left its log in `overwritten/` for good, deleted values included. `cascade status` named neither such an `uncompared-` file nor an `abandoned-` one.
 
-A node that is stopped, is not fed or has no room to rewrite a file erases nothing either, until that ends. A stopped node cannot be helped.
+**Cause.** Purges knew only the log and the state.
 
-Test: `TestTheLogOfAnUncomparedCopyIsErasedInTime` in `internal/server/node`, which is expected to fail.
+**Fix.** An `uncompared-` file now goes in the second purge after it was written, as the log would have. `status` warns of any other file that is older than the setting. [Those stay](replaced-writes-outlast-erasure.md).
+
+**Cost.** If a rebuild has dropped writes unnoticed, that record of them lasts from a third to two thirds of the setting, which is 56 hours or more by default.
+
+**Tests.** `TestTheLogOfAnUncomparedCopyIsErasedInTime` and `TestWritesThatNoCopyHasAreKeptAndReported`.

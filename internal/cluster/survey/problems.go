@@ -132,6 +132,10 @@ func (s *Survey) examineProcess(f *findings, node shard.NodeID, addr string) {
 		f.add(finding{Warning, NeedsAttention, "held another history of a shard, and has kept its writes",
 			`They are in the folder "overwritten" of its data folder. Write again those that you need, and then delete the files.`}, node)
 	}
+	if status != nil && status.Store.Unerased > 0 {
+		f.add(finding{Warning, NeedsAttention, "has kept replaced writes for longer than --erase-within",
+			`They are in the folder "overwritten" of its data folder, and may include data that has since been deleted. Delete the files.`}, node)
+	}
 	if status != nil && len(status.Store.Unkept) > 0 {
 		f.add(finding{Warning, NeedsAttention, "holds another history of " + Named("shard", status.Store.Unkept) + ", and cannot save it",
 			"The copy stays as it is until then. Free or add space; the node's log has the error."}, node)

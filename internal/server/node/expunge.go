@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
@@ -19,9 +20,9 @@ import (
 // feeds and followers keep a past. The last share of the time is for the work itself.
 const purgesPerPromise = 3
 
-func (n *node) purgePeriod() time.Duration {
-	return cmp.Or(n.EraseWithin, DefaultEraseWithin) / purgesPerPromise
-}
+func (n *node) eraseWithin() time.Duration { return cmp.Or(n.EraseWithin, DefaultEraseWithin) }
+
+func (n *node) purgePeriod() time.Duration { return n.eraseWithin() / purgesPerPromise }
 
 // purges is how far the node has come in erasing.
 type purges struct {
@@ -29,6 +30,10 @@ type purges struct {
 	saved folder.Purge
 	// past is the date of the oldest entry that has come with a moved copy, and is not yet in saved.
 	past time.Time
+	// shipped is the same for saved.Shipped.
+	shipped time.Time
+	// unerased counts the files for the operator that are older than Options.EraseWithin.
+	unerased atomic.Int64
 }
 
 // earliest takes the zero time for none.
@@ -48,15 +53,30 @@ func (p *purges) erasedUntil() time.Time {
 	if p.saved.ErasedUntil.IsZero() {
 		return time.Time{}
 	}
-	return earliest(p.saved.ErasedUntil, p.past, earliest(p.saved.Pasts[:]...))
+	return earliest(p.saved.ErasedUntil, p.past, earliest(p.saved.Pasts[:]...), p.shipped, p.saved.Shipped)
 }
 
-// publish adds the pasts that have come since its last call to a record, and makes that the current one.
+func (p *purges) noteShipment(purged time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.shipped = earliest(p.shipped, purged)
+}
+
+// purged is for transfer.Options. A receiver keeps the files for up to a period, or hands them on.
+func (n *node) purged() (until time.Time, overdue bool) {
+	p := &n.purges
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	until = earliest(p.saved.Began, p.saved.Shipped, p.shipped)
+	return until, time.Since(until) > n.purgePeriod()*3/2
+}
+
+// publish adds the pasts and shipments that have come since its last call to a record, and makes that the current one.
 func (p *purges) publish(record folder.Purge) folder.Purge {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	record.Pasts[0] = earliest(record.Pasts[0], p.past)
-	p.saved, p.past = record, time.Time{}
+	record.Pasts[0], record.Shipped = earliest(record.Pasts[0], p.past), earliest(record.Shipped, p.shipped)
+	p.saved, p.past, p.shipped = record, time.Time{}, time.Time{}
 	return record
 }
 
@@ -74,6 +94,20 @@ func (n *node) admitPast(e shard.Entry) bool {
 	defer n.purges.mu.Unlock()
 	n.purges.past = earliest(n.purges.past, date)
 	return true
+}
+
+// lastOutdated returns the last of some entries that is older than Options.EraseWithin, or zero. A log can
+// hold such entries after a stop, on a full disk, or if they came late.
+func (n *node) lastOutdated(entries []shard.Entry) (last shard.Position) {
+	limit := int64(n.engine.time.span().Earliest) - n.eraseWithin().Milliseconds()
+	for _, e := range entries {
+		if date := int64(e.Date()); date >= limit {
+			break
+		} else if date != 0 {
+			last = e.Position
+		}
+	}
+	return last
 }
 
 // purgeInTurn keeps the promise of Options.EraseWithin. The folder remembers the last purge,
@@ -114,6 +148,7 @@ func (n *node) purgeInTurn(ctx context.Context) {
 		return since >= span || since < 0 // The clock may have been set back.
 	}
 	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, poll) {
+		n.purges.unerased.Store(int64(len(n.folder.OverwrittenBefore("", time.Now().Add(-n.eraseWithin())))))
 		next := n.purges.publish(last)
 		switch {
 		case passed(period, last.Began):
@@ -122,6 +157,8 @@ func (n *node) purgeInTurn(ctx context.Context) {
 			}
 			turnLog(&next, &next.Sealed)
 			insist(func() error { return n.state.Expunge(ctx) })
+			next.Shipped = time.Time{}
+			n.removeUncompared(last.Began)
 		case passed(period/2, last.Began) && passed(period, last.HalfwayAt):
 			next.HalfwayAt = time.Now()
 			turnLog(&next, &next.HalfwaySealed)

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -85,5 +86,36 @@ func TestDeletedDataLeavesEveryFolderOfAQuietCluster(t *testing.T) {
 			item, err := client.Get(t.Context(), "kept", cascade.Local(n.ID))
 			return err == nil && string(item.Value) == kept
 		})
+	}
+}
+
+// The log keeps the entry for another third of the setting after the nodes are back.
+func TestAFeedGivesNothingOutdatedAfterAStop(t *testing.T) {
+	t.Parallel()
+	const eraseWithin = 20 * time.Second
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1})
+	client, err := cascade.Dial(t.Context(), cluster.Addr(), cascade.Options{})
+	noError(t, err)
+	defer client.Close()
+	put, err := client.Put(t.Context(), "{user}:address", []byte("Elm Street"))
+	noError(t, err)
+	_, err = client.Delete(t.Context(), "{user}:address")
+	noError(t, err)
+	for _, n := range cluster.Nodes {
+		n.Kill()
+		n.Argv = append(n.Argv, "--erase-within", eraseWithin.String())
+	}
+	time.Sleep(eraseWithin + 2*time.Second)
+	for _, n := range cluster.Nodes {
+		noError(t, n.Restart())
+	}
+	devclustertest.WaitReady(t, cluster)
+	for _, tag := range []string{"user", ""} {
+		for event, err := range client.Watch(t.Context(), cascade.Feed{Tag: tag, After: put.Position - 1}) {
+			if !errors.Is(err, cascade.ErrTrimmed) {
+				t.Errorf("the feed %q gave %+v and %v", tag, event, err)
+			}
+			break
+		}
 	}
 }

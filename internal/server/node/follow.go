@@ -55,6 +55,7 @@ func (r *reads) turnPage(w *wait, last shard.Position) ([]shard.Entry, *wire.Ref
 		if refusal != nil || len(entries) == 0 {
 			return nil, refusal
 		}
+		outdated := r.node.lastOutdated(entries)
 		end, changes := after+shard.Position(len(entries)), underTag(entries, req.Tag)
 		if len(req.Tag) > 0 && len(changes) > 0 {
 			_, seen := r.copyViews[req.Shard].watches.erasuresOf(req.Tag)
@@ -68,6 +69,9 @@ func (r *reads) turnPage(w *wait, last shard.Position) ([]shard.Entry, *wire.Ref
 				after, last = seen.erased-1, max(last, seen.erased)
 				continue
 			}
+		}
+		if len(changes) > 0 && changes[0].Position <= outdated {
+			return nil, wire.Refuse(wire.Trimmed, "position %d of shard %d is older than the --erase-within of %s", changes[0].Position, req.Shard, r.node.ID)
 		}
 		w.looked = end
 		return changes, nil

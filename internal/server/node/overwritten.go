@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 	"unicode/utf8"
 
 	commands "github.com/cascade-kv/cascade/internal/protocol/collection"
@@ -99,6 +100,16 @@ func (n *node) keep(id shard.ID, fate replica.Fate) error {
 		n.Logger.Error("a copy of another history cannot be saved, so it stays as it is", "shard", id, "file", path, "error", err)
 	}
 	return err
+}
+
+// removeUncompared lets the saved log of a copy that nothing contradicts last as long as the log itself
+// would have. The other files are known to hold writes that no copy has, so only the operator removes them.
+func (n *node) removeUncompared(before time.Time) {
+	for _, name := range n.folder.OverwrittenBefore(string(replica.Uncompared), before) {
+		if err := n.folder.RemoveOverwritten(name); err != nil {
+			n.Logger.Warn("cannot erase a saved log; the next purge tries again", "file", name, "error", err)
+		}
+	}
 }
 
 // writeRows writes the rows that were last written at or before a position. It stops

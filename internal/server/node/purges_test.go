@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"testing"
@@ -87,13 +88,57 @@ func TestTheLogIsAlsoDroppedHalfwayBetweenPurges(t *testing.T) {
 }
 
 func TestTheLogOfAnUncomparedCopyIsErasedInTime(t *testing.T) {
-	bug, n := knownbug.Always(t, "overwritten-files-outlast-erasure", "outlasts"), nodeWithAnEntry(t)
+	n := nodeWithAnEntry(t)
 	n.EraseWithin = time.Second
 	if succeed(t, n.keep(0, replica.Uncompared)); n.folder.Overwritten("uncompared-") != 1 {
 		t.Fatal("no file was kept")
 	}
 	due := time.Now().Add(n.EraseWithin)
 	if purgeUntil(t, n, func(p folder.Purge) bool { return p.ErasedUntil.After(due) }); n.folder.Overwritten("uncompared-") > 0 {
-		bug.Error("the file outlasts --erase-within")
+		t.Error("the file outlasts --erase-within")
+	}
+}
+
+func TestWritesThatNoCopyHasAreErasedInTime(t *testing.T) {
+	bug, n := knownbug.Always(t, "replaced-writes-outlast-erasure", "outlasts"), nodeWithOldReplacedWrites(t)
+	if n.folder.Overwritten("") > 0 {
+		bug.Error("a file outlasts --erase-within")
+	}
+}
+
+func TestWritesThatNoCopyHasAreKeptAndReported(t *testing.T) {
+	if n := nodeWithOldReplacedWrites(t); n.folder.Overwritten("") != 2 {
+		t.Error("a file was removed")
+	}
+}
+
+// nodeWithOldReplacedWrites returns once the node reports both files as overdue, and has purged since they were.
+func nodeWithOldReplacedWrites(t *testing.T) *node {
+	n := nodeWithAnEntry(t)
+	n.EraseWithin = time.Second
+	succeed(t, errors.Join(n.keep(0, replica.Abandoned), n.keep(0, replica.Conflicting)))
+	due := time.Now().Add(n.EraseWithin)
+	purgeUntil(t, n, func(p folder.Purge) bool { return p.ErasedUntil.After(due) && n.storeStatus().Unerased == 2 })
+	return n
+}
+
+func TestShippedFilesKeepTheirAgeUntilAPurge(t *testing.T) {
+	n, now := nodeWithAnEntry(t), time.Now()
+	record := n.purges.publish(folder.Purge{Began: now.Add(-61 * time.Minute), ErasedUntil: now.Add(-80 * time.Minute)})
+	if until, overdue := n.purged(); overdue || !until.Equal(record.Began) {
+		t.Errorf("its own files are purged until %v, and overdue: %t", until, overdue)
+	}
+	old := now.Add(-91 * time.Minute)
+	n.purges.noteShipment(old)
+	for range 2 {
+		if until, overdue := n.purged(); !overdue || !until.Equal(old) || !n.purges.erasedUntil().Equal(old) {
+			t.Errorf("with the shipment they are purged until %v, and overdue: %t", until, overdue)
+		}
+		record = n.purges.publish(record)
+	}
+	succeed(t, n.folder.SavePurge(record))
+	purgeUntil(t, n, func(p folder.Purge) bool { return p.Began.After(record.Began) })
+	if _, overdue := n.purged(); overdue {
+		t.Error("they are overdue after a purge")
 	}
 }

@@ -55,8 +55,8 @@ func newSnapshots(ctx context.Context, n *node) *snapshots {
 		shrinkSlot: make(chan struct{}, 1),
 		measures:   measures{dueAt: map[shard.ID]shard.Instant{}},
 		moves:      transfer.NewThrottle(n.paceOf(n.ID)),
-		donor:      transfer.NewDonor(transfer.Options{Store: n.state, Log: n.log, Hold: n.log.Hold, Budget: budget, Allow: allow}),
-		backups:    transfer.NewDonor(transfer.Options{Store: n.state, Budget: budget, Allow: allow}),
+		donor:      transfer.NewDonor(transfer.Options{Store: n.state, Log: n.log, Hold: n.log.Hold, Budget: budget, Allow: allow, Purged: n.purged}),
+		backups:    transfer.NewDonor(transfer.Options{Store: n.state, Budget: budget, Allow: allow, Purged: n.purged}),
 	}
 }
 
@@ -149,7 +149,7 @@ func (s *snapshots) download(ctx context.Context, id shard.ID, donor shard.NodeI
 	}
 	fetch := transfer.Fetch
 	if by.files {
-		fetch = transfer.FetchFiles
+		fetch = s.fetchFiles
 	}
 	for retries := 0; ; retries++ {
 		at, err := fetch(ctx, s.dialer(donor), by.begin, id, atLeast, received, allow)
@@ -161,6 +161,15 @@ func (s *snapshots) download(ctx context.Context, id shard.ID, donor shard.NodeI
 		}
 		time.Sleep(rand.N(busyWait))
 	}
+}
+
+// fetchFiles notes how old the deleted rows in the files can be.
+func (s *snapshots) fetchFiles(ctx context.Context, dial transfer.Dial, install transfer.Begin,
+	id shard.ID, after shard.Position, received func(bytes int), allow func(shard.Point) error,
+) (shard.Point, error) {
+	at, purged, err := transfer.FetchFiles(ctx, dial, install, id, after, received, allow)
+	s.node.purges.noteShipment(purged)
+	return at, err
 }
 
 func (s *snapshots) dialer(donor shard.NodeID) transfer.Dial {

@@ -206,7 +206,7 @@ func (n *node) storeStatus() wire.StoreStatus {
 	if trouble == "" && n.vouching.holding() {
 		trouble = control.ErrUnvouched.Error()
 	}
-	status := wire.StoreStatus{Trouble: trouble, Intact: n.intact(), Unkept: n.unkept.list()}
+	status := wire.StoreStatus{Trouble: trouble, Intact: n.intact(), Unkept: n.unkept.list(), Unerased: int(n.purges.unerased.Load())}
 	status.Whole = status.Intact && saved.CaughtUp == saved.First
 	if n.serving.Load() {
 		status.Conflicts = n.folder.Overwritten(string(replica.Conflicting))

@@ -7,14 +7,14 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cascade-kv/cascade/internal/sys/durable"
 )
 
-// overwrittenName is the folder of the writes that are kept for the operator. Only the
-// operator removes them.
+// overwrittenName is the folder of the writes that are kept for the operator.
 const overwrittenName = "overwritten"
 
 // KeepOverwritten durably writes a file for the operator unless it exists, and returns its path.
@@ -42,4 +42,22 @@ func (f *Folder) Overwritten(prefix string) int {
 	return len(slices.DeleteFunc(names, func(name string) bool {
 		return !strings.HasPrefix(name, prefix) || strings.HasSuffix(name, durable.DraftSuffix)
 	}))
+}
+
+// OverwrittenBefore names the files of KeepOverwritten, unfinished ones too, that start with prefix and are older than a time.
+func (f *Folder) OverwrittenBefore(prefix string, before time.Time) []string {
+	dir := f.path(overwrittenName)
+	names, _ := f.fs.List(dir)
+	return slices.DeleteFunc(names, func(name string) bool {
+		if !strings.HasPrefix(name, prefix) {
+			return true
+		}
+		info, err := f.fs.Stat(f.fs.PathJoin(dir, name))
+		return err != nil || !info.ModTime().Before(before)
+	})
+}
+
+// RemoveOverwritten removes a file of KeepOverwritten. One that a power loss brings back is still as old.
+func (f *Folder) RemoveOverwritten(name string) error {
+	return f.fs.RemoveAll(f.fs.PathJoin(f.path(overwrittenName), name))
 }

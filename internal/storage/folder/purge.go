@@ -15,7 +15,7 @@ const (
 type Purge struct {
 	Began       time.Time    `json:"began"`
 	Sealed      replica.Mark `json:"sealed"`                // The next one drops the log up to here.
-	ErasedUntil time.Time    `json:"erased_until,omitzero"` // What was deleted before this is in neither, but for Pasts.
+	ErasedUntil time.Time    `json:"erased_until,omitzero"` // What was deleted before this is in neither, but for Pasts and Shipped.
 
 	// The log is also sealed halfway between two purges, and dropped up to the last such seal.
 	HalfwayAt     time.Time    `json:"halfway_at,omitzero"`
@@ -23,6 +23,8 @@ type Purge struct {
 	// Pasts has the date of the oldest entry that came with a moved copy, or zero, for each
 	// stretch of the log between two seals. The open one comes first.
 	Pasts [3]time.Time `json:"pasts,omitzero"`
+	// The files that have come whole since Began may hold what was deleted after Shipped, unless that is zero.
+	Shipped time.Time `json:"shipped,omitzero"`
 }
 
 // LoadPurge returns what was last saved, or nothing if that is missing or damaged.

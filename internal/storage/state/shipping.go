@@ -58,8 +58,13 @@ type shipper struct {
 	openSize   uint64
 }
 
-// Ship is Snapshot for a receiver that calls BeginShipment.
-func (s *Store) Ship(id shard.ID) (*Snapshot, error) {
+// Ship is Snapshot for a receiver that calls BeginShipment. Its files may hold rows that were deleted since the last Expunge.
+func (s *Store) Ship(id shard.ID) (*Snapshot, error) { return s.ship(id, true) }
+
+// ShipRows is Ship with no whole files, and so with nothing that was deleted.
+func (s *Store) ShipRows(id shard.ID) (*Snapshot, error) { return s.ship(id, false) }
+
+func (s *Store) ship(id shard.ID, files bool) (*Snapshot, error) {
 	for {
 		if err := s.flush([]*shardState{s.shard(id)}); err != nil {
 			return nil, err
@@ -70,7 +75,7 @@ func (s *Store) Ship(id shard.ID) (*Snapshot, error) {
 		} else if snap == nil {
 			continue
 		}
-		if err := snap.plan(); err != nil {
+		if err := snap.plan(files); err != nil {
 			return nil, errors.Join(err, snap.Close())
 		}
 		return snap, nil
@@ -116,7 +121,7 @@ func recordsOf(id shard.ID) keySpan {
 }
 
 // plan chooses the files that travel whole.
-func (s *Snapshot) plan() error {
+func (s *Snapshot) plan(files bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.it.Iterator == nil {
@@ -125,7 +130,7 @@ func (s *Snapshot) plan() error {
 	p, own := s.shipper, recordsOf(s.id)
 	p.rest = &fileSet{disk: p.held.disk, layers: slices.Clone(p.held.layers)}
 	p.rest.users.Store(1) // For good, since held keeps its files.
-	if len(p.rest.layers) == 0 {
+	if !files || len(p.rest.layers) == 0 {
 		return nil
 	}
 	upper, lowest := p.rest.layers[:len(p.rest.layers)-1], &p.rest.layers[len(p.rest.layers)-1]

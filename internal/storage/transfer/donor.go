@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -40,6 +41,9 @@ type Options struct {
 	// Allow reports whether this node has a copy of the shard that is fit to give.
 	// It is asked again before the end of a snapshot is sent.
 	Allow func(shard.ID) bool
+	// Purged returns the time before which all that was deleted has left the store's files, and
+	// whether that is so long ago that they must not travel.
+	Purged func() (until time.Time, overdue bool)
 }
 
 // Donor sends snapshots. It is safe from any goroutine. It needs no closing:
@@ -60,6 +64,9 @@ func NewDonor(opts Options) *Donor {
 	}
 	if opts.Allow == nil {
 		opts.Allow = func(shard.ID) bool { return true }
+	}
+	if opts.Purged == nil {
+		opts.Purged = func() (time.Time, bool) { return time.Time{}, false }
 	}
 	if opts.Budget == nil {
 		opts.Budget = unlimited()
@@ -137,7 +144,10 @@ func (d *Donor) admit(req request, throttle *Throttle) (*session, error) {
 	d.opts.Hold(req.Shard, applied, holdTime)
 	capture := d.opts.Store.Snapshot
 	if req.Format == state.ShipmentFormat {
-		capture = d.opts.Store.Ship
+		capture = d.opts.Store.ShipRows
+		if until, overdue := d.opts.Purged(); !overdue {
+			capture, ses.purged = d.opts.Store.Ship, until
+		}
 	}
 	if ses.snapshot, err = capture(req.Shard); err != nil {
 		d.leave(ses, true)
@@ -150,7 +160,11 @@ func (d *Donor) admit(req request, throttle *Throttle) (*session, error) {
 // give sends a session's snapshot from cursor on, and waits to hear that it came.
 func (d *Donor) give(ctx context.Context, s *stream, ses *session, cursor state.Cursor, throttle *Throttle) error {
 	snap := ses.snapshot
-	if err := s.send(encode(offerFrame, offer{ses.id, snap.Point, snap.Time}, nil)); err != nil {
+	var age []byte
+	if !ses.purged.IsZero() {
+		age, _ = binary.Append(nil, binary.LittleEndian, unpurged(time.Since(ses.purged)))
+	}
+	if err := s.send(encode(offerFrame, offer{ses.id, snap.Point, snap.Time}, age)); err != nil {
 		return err
 	}
 	send := d.sender(s, ses.shard, snap.Point.Position, holdTime, throttle)

@@ -42,6 +42,7 @@ type fetcher struct {
 	silence   time.Duration
 
 	offer     offer
+	purged    time.Time
 	offers    int
 	install   sink // Nil before the first offer.
 	fruitless int
@@ -72,11 +73,16 @@ func Fetch(ctx context.Context, dial Dial, install Begin,
 
 // FetchFiles is Fetch for an empty copy, which takes most of the donor's files as they are. Its install
 // must be state.Store.BeginShipment, and the cluster must be at level 2.
+// The files may hold what was deleted since the time that it returns, unless that is zero.
 func FetchFiles(ctx context.Context, dial Dial, install Begin,
 	id shard.ID, after shard.Position, received func(bytes int), allow func(shard.Point) error,
-) (shard.Point, error) {
+) (shard.Point, time.Time, error) {
 	f := fetcher{dial: dial, files: true, id: id, after: after, received: received, allow: allow}
-	return f.runInto(ctx, install)
+	at, err := f.runInto(ctx, install)
+	if err != nil {
+		return at, time.Time{}, err
+	}
+	return at, f.purged, nil
 }
 
 func (f *fetcher) runInto(ctx context.Context, install Begin) (shard.Point, error) {
@@ -238,7 +244,7 @@ func refused(payload []byte) error {
 }
 
 func (f *fetcher) accept(payload []byte) error {
-	o, _, err := decode[offer](payload)
+	o, tail, err := decode[offer](payload)
 	switch {
 	case err != nil:
 		return err
@@ -252,7 +258,10 @@ func (f *fetcher) accept(payload []byte) error {
 		return permanent{fmt.Errorf("%w: it started anew %d times", ErrRefused, f.offers)}
 	}
 	f.discard()
-	f.offer, f.install = o, f.begin(o)
+	f.offer, f.install, f.purged = o, f.begin(o), time.Time{}
+	if age, _, err := decode[unpurged](tail); err == nil {
+		f.purged = time.Now().Add(-time.Duration(age))
+	}
 	f.offers++
 	return nil
 }

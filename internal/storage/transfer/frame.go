@@ -43,7 +43,7 @@ type frameKind uint8
 const (
 	requestFrame frameKind = iota + 1 // A request, then the cursor.
 	refusalFrame                      // A refusal, then the reason in words.
-	offerFrame
+	offerFrame                        // An offer, then the unpurged of a shipment.
 	chunkFrame
 	endFrame  // From the donor, and then back.
 	pastFrame // A span, in place of a request.
@@ -66,6 +66,10 @@ type offer struct {
 	Time    shard.LogTime
 }
 
+// unpurged is how long ago the oldest deletion was made whose rows a shipment's files may still hold.
+// Donors before level 4 send none.
+type unpurged time.Duration
+
 type refusal uint8
 
 const (
@@ -85,7 +89,7 @@ func (r refusal) err() error {
 }
 
 type message interface {
-	request | span | offer | refusal
+	request | span | offer | unpurged | refusal
 }
 
 // encode returns a frame that holds m, and then tail.

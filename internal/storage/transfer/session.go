@@ -13,6 +13,7 @@ type session struct {
 	id       sessionID
 	shard    shard.ID
 	snapshot *state.Snapshot
+	purged   time.Time // Its files may hold what was deleted since then. Zero if it has none.
 
 	// Guarded by Donor.mu.
 	ready bool // The snapshot has been taken.
