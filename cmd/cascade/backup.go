@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"strings"
@@ -49,6 +50,9 @@ func (f *destinationFlags) open(cmd *cobra.Command, place string, intent depot.I
 	var secret string
 	if cmd.Flags().Changed("key-file") {
 		text, err := textfile.Read(f.keyFile)
+		if failure, named := errors.AsType[*fs.PathError](err); named {
+			err = failure.Err // The key itself may have been given in place of its file.
+		}
 		if secret = strings.TrimSpace(string(text)); err != nil || secret == "" {
 			return nil, fmt.Errorf("--key-file: %w", cmp.Or(err, errors.New("the file is empty")))
 		}

@@ -27,12 +27,17 @@ func run() int {
 	defer release()
 
 	root := newRootCommand()
-	if cmd, _, _ := root.Find(os.Args[1:]); slices.Contains(servers, cmd.CommandPath()) {
+	cmd, _, _ := root.Find(os.Args[1:])
+	if slices.Contains(servers, cmd.CommandPath()) {
 		queue := queueLog(root)
 		defer func() { _ = queue.Sync() }()
 	}
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(root.ErrOrStderr(), "cascade:", err)
+		text := err.Error()
+		if cmd.Name() == "import" {
+			text = withoutPasswords(text, os.Args)
+		}
+		fmt.Fprintln(root.ErrOrStderr(), "cascade:", text)
 		return exitCode(err)
 	}
 	return 0

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/url"
 	"path"
 	"slices"
@@ -44,7 +43,7 @@ func NewBucket(place string, o BucketOptions) (Store, error) {
 	address := cmp.Or(o.Getenv("AWS_ENDPOINT_URL_S3"), o.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
 	endpoint, err := url.Parse(address)
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
-		return nil, fmt.Errorf("AWS_ENDPOINT_URL is %q, and must be like https://HOST:PORT", address)
+		return nil, errors.New("AWS_ENDPOINT_URL must be like https://HOST:PORT, with no path") // Its value may hold a password.
 	}
 	id, secret := o.Getenv("AWS_ACCESS_KEY_ID"), o.Getenv("AWS_SECRET_ACCESS_KEY")
 	if id == "" || secret == "" {

@@ -77,6 +77,10 @@ func (s Server) dial(ctx context.Context) (*conn, error) {
 	if err == nil {
 		return c, nil
 	}
+	if refusal, refused := errors.AsType[refusalError](err); refused {
+		words, _, _ := strings.Cut(string(refusal), ", with args") // A server that lacks AUTH quotes the password.
+		err = refusalError(words)
+	}
 	if c.close(); s.TLS == nil && !isRefusal(err) {
 		err = fmt.Errorf("%w; if it takes only TLS, start the URL with rediss", err)
 	}

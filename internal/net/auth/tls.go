@@ -43,6 +43,9 @@ func (e *edition) parseIdentity(role Role, hosts []string) error {
 		}
 	}
 	e.identity, e.gateway = []tls.Certificate{identity}, OfGateway(chain)
+	if end := identity.Leaf.NotAfter; time.Now().After(end) {
+		return fmt.Errorf("it expired on %s; run \"cascade cert renew\", and copy the new one", end.Format(time.DateOnly))
+	}
 	if err := e.verifyFor(x509.ExtKeyUsageServerAuth, chain, time.Now()); err != nil {
 		return fmt.Errorf("%s does not vouch for it: %w", TrustFile, err)
 	}

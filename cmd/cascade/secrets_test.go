@@ -1,0 +1,44 @@
+package main
+
+import (
+	"io"
+	"net"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+)
+
+func TestErrorsShowNoSecret(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1})
+	source, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer source.Close()
+	go func() { // It answers as a Valkey whose AUTH has been renamed.
+		for conn, err := source.Accept(); err == nil; conn, err = source.Accept() {
+			_, _ = io.WriteString(conn, "-ERR unknown command 'AUTH', with args beginning with: 'SECRET' \r\n")
+			_, _ = io.Copy(io.Discard, conn)
+			conn.Close()
+		}
+	}()
+	login := "user:SECRET@" + source.Addr().String()
+	for want, args := range map[string][]string{
+		"unknown command 'AUTH'": {"import", "--from", "redis://" + login},
+		"stat user:":             {"import", "--from", login},
+		"open redis:":            {"import", "redis://" + login},
+		"unexpected argument":    {"import", "file", `redis://"` + login},
+		"AWS_ENDPOINT_URL":       {"backup", "s3://bucket"},
+		"--key-file":             {"backup", t.TempDir(), "--key-file", "SECRET"},
+	} {
+		cmd := exec.CommandContext(t.Context(), devclustertest.Binary(t), append(args, "--addr", cluster.Addr())...)
+		cmd.Env = append(cmd.Environ(), "AWS_ENDPOINT_URL_S3=http://"+login+"/bucket")
+		if out, _ := cmd.CombinedOutput(); strings.Contains(string(out), "SECRET") || !strings.Contains(string(out), want) {
+			t.Errorf("%v printed %s", args, out)
+		}
+	}
+}
