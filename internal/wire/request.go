@@ -161,7 +161,7 @@ func (r *Request) walk(c *codec) {
 		c.listing(detail(c, &r.Listing))
 	case Listen:
 		c.interest(detail(c, &r.Interest))
-	case Measure:
+	case Measure, HandOver:
 		number(c, &r.Since)
 	case Revise, ReviseAfresh:
 		number(c, &r.Version)

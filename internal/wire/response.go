@@ -166,6 +166,8 @@ func (r *Response) walk(c *codec) {
 	case List:
 		c.listed(r)
 	case Renew:
+	case HandOver:
+		number(c, &r.Count)
 	case Time:
 		number(c, &r.Clock)
 	case Reach:

@@ -232,6 +232,8 @@ func (c *client) serveBatch() error {
 		case req.Verb == wire.Change:
 		case req.Verb == wire.Cut:
 			c.startCut(req)
+		case req.Verb == wire.HandOver:
+			c.startHandOver(req)
 		case !req.IsRead():
 			if err := c.describe(req); err != nil {
 				return err

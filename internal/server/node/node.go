@@ -23,6 +23,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/protocol/tree"
 	"github.com/cascade-kv/cascade/internal/server/resp"
+	"github.com/cascade-kv/cascade/internal/server/slots"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/device"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -141,6 +142,7 @@ type node struct {
 	servingSince  shard.Instant
 	drainingSince time.Time                   // Zero unless it was asked to stop.
 	redis         atomic.Pointer[resp.Server] // Nil until it serves.
+	owners        atomic.Pointer[slots.Map]   // Likewise.
 	stopRedis     func()
 
 	snapshotBytes atomic.Uint64 // Received.

@@ -24,6 +24,7 @@ func (n *node) serveRedis(ctx context.Context, guests *link.Guests) {
 		Memory: int64(memoryOf(n.Options)), SpoolDir: n.Dir, AwaitSighting: n.reads.AwaitSighting,
 		HiddenPauses: n.engine.clockChecks.pauses, CheckClock: n.engine.checkClock, Owners: owners, Level: n.level, Homes: n.homes,
 	})
+	n.owners.Store(owners)
 	n.redis.Store(redis)
 	listener := resp.Secure(n.listeners.resp, n.credentials, n.handshakes)
 	n.tasks.Go(func() { _ = redis.Serve(listener) })
@@ -55,6 +56,22 @@ func (n *node) probeOwner(ctx context.Context, id shard.NodeID) error {
 		return err
 	}
 	return nil // A nil *route.Error would be an error.
+}
+
+// startHandOver answers a wire.HandOver. It takes the place of a read that waits.
+func (c *client) startHandOver(req *wire.Request) {
+	if reads := &c.node.reads; !c.enter(req.Verb, 0) {
+		c.out = reads.refuse(req, reads.overloaded()).Append(c.out)
+		return
+	}
+	out, id, since := &wire.Response{Call: req.Call, Verb: req.Verb}, req.Shard, req.Since
+	go func() {
+		defer c.leave(out.Verb, 0)
+		if redis := c.node.redis.Load(); redis != nil && redis.HandOver(c.ctx, id, since) {
+			out.Count = 1
+		}
+		_ = c.send(out) // The connection's reader meets any error too.
+	}()
 }
 
 // anyFed reports whether any copy has a recent proof.

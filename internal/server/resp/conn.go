@@ -2,6 +2,7 @@ package resp
 
 import (
 	"net"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/admit"
 	"github.com/cascade-kv/cascade/internal/net/auth"
@@ -60,6 +61,8 @@ type conn struct {
 	order    order
 	troubles troubles
 	courier  courier
+	arrears  arrears
+	followed map[shard.ID]time.Time // The successions that its writes have waited for.
 	lastCall lastCall
 	card     card
 	queued   queuedInput
@@ -135,7 +138,8 @@ func (c *conn) end() {
 	c.server.open.Add(-1)
 	c.held.releaseAll()
 	c.seat.stop()
-	if c.stream.close(); c.ended != nil {
+	c.stream.close()
+	if c.arrears.writeOff(); c.ended != nil {
 		c.ended()
 	}
 }
@@ -146,6 +150,7 @@ func (c *conn) serveBatch() bool {
 		return false
 	}
 	c.shedding = false
+	c.owe(anyShard)
 	c.runBatch()
 	return c.fetch != nil || c.finishBatch()
 }
@@ -153,6 +158,7 @@ func (c *conn) serveBatch() bool {
 func (c *conn) finishBatch() bool {
 	c.limitStranger()
 	c.keepFlowing()
+	c.oweOnlyWindow()
 	c.settle()
 	c.shared.end()
 	c.endBatch()
@@ -163,6 +169,7 @@ func (c *conn) finishBatch() bool {
 	c.stopTiming()
 	c.sendKept()
 	c.markEnds()
+	c.payArrears()
 	c.shrink()
 	c.yieldFloor()
 	return !c.done

@@ -153,6 +153,8 @@ type Server struct {
 
 	leases, loans, transactions budget
 
+	clusterWrites []atomic.Int64 // By shard, the Instant of a cluster client's last.
+
 	mu        sync.Mutex
 	listeners []net.Listener
 	conns     map[*conn]struct{}
@@ -174,6 +176,7 @@ func NewServer(opts Options) *Server {
 	s := &Server{opts: opts, backend: newBackend(opts), started: time.Now(), leavers: newLeavers(), conns: map[*conn]struct{}{}}
 	s.line, s.room = admit.NewLine(), semaphore.NewWeighted(maxServerJobs)
 	s.undecided = semaphore.NewWeighted(int64(min(max(opts.MaxConnections, minUndecided), maxUndecided)))
+	s.clusterWrites = make([]atomic.Int64, opts.Shards)
 	s.strangers = admit.NewLobby(opts.MaxConnections)
 	s.slow.micros.Store(defaultSlowTime.Microseconds())
 	memory := s.memory()

@@ -60,9 +60,9 @@ func TestAWriteWhoseHangUpWasLostRunsUnlessItNamesAVersion(t *testing.T) {
 	}
 }
 
-// The client has renewed its map between two writes, and has not waited for the first.
+// The client has renewed its map between two writes, and has not waited for the first. That one's node stands still.
 func TestWritesToTwoOwnersHaveNoOrderUnlessOneWaits(t *testing.T) {
-	bug := knownbug.Always(t, "owner-change-reorders-writes", "ended as 'first'")
+	bug := knownbug.Always(t, "silent-owner-reorders-writes", "ended as 'first'")
 	r, arrived, passed := newRegion(t, Options{}), make(chan struct{}), make(chan struct{})
 	r.locked(func() {
 		r.intercept = func(req *wire.Request) *wire.Refusal {

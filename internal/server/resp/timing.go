@@ -188,6 +188,12 @@ const (
 	maxDrainWait = 3 * quietTime
 )
 
+// For succession.go.
+const (
+	// arrearsLook is how long a connection reads ahead, to learn where the input that has come ends.
+	arrearsLook = time.Millisecond
+)
+
 // For timeofday.go.
 const (
 	// borrowFor is how long a primary's time is carried on, and how long it is waited for.

@@ -146,6 +146,7 @@ func (c *conn) settle() {
 		return
 	}
 	c.window = window{}
+	c.followFormerOwners(&w)
 	if c.presence.needsProbe() && w.writes { // Reads ask too, so that a hang-up is dated when it comes.
 		c.probe()
 	}

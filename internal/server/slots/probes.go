@@ -58,6 +58,9 @@ func (m *Map) probe(n *neighbour) {
 	defer n.mu.Unlock()
 	close(n.probing)
 	n.up, n.judgedAt, n.probing = up, m.opts.Now(), nil
+	if up && n.lostAt != 0 && n.ID == m.opts.Self {
+		m.successions.backAt.Store(int64(n.judgedAt))
+	}
 	if up {
 		n.lostAt = 0
 	} else if n.lostAt == 0 {

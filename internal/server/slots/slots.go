@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -32,13 +33,15 @@ type Options struct {
 	Fed func() bool
 }
 
-// Map is one node's view of who owns each shard. It does nothing until it is asked.
+// Map is one node's view of who owns each shard. It probes no node until it is asked.
 type Map struct {
 	opts  Options
 	ctx   context.Context
 	table atomic.Pointer[table]
 
 	referredAt [shard.MaxShards]atomic.Int64 // By slot: see Refer.
+
+	successions successions
 
 	mu         sync.Mutex
 	neighbours map[shard.NodeID]*neighbour
@@ -51,6 +54,7 @@ type table struct {
 	ranks  [][]*neighbour // By shard. Each ends with this node, at the latest.
 	// heirs has, by shard, the best candidate but this node, on another machine if there is one, or nil.
 	heirs    []*neighbour
+	standIns map[shard.ID][]shard.NodeID // For its own shards, those that maps name while it is away.
 	contacts []shard.NodeID
 	// firstShard has the candidates for that shard, best first.
 	firstShard []placement.Node
@@ -59,7 +63,10 @@ type table struct {
 
 // New returns a Map that probes other nodes until ctx ends.
 func New(ctx context.Context, opts Options) *Map {
-	return &Map{opts: opts, ctx: ctx, neighbours: map[shard.NodeID]*neighbour{}}
+	m := &Map{opts: opts, ctx: ctx, neighbours: map[shard.NodeID]*neighbour{}}
+	m.successions.of = make([]atomic.Pointer[Succession], opts.Layout().Shards())
+	m.successions.backAt.Store(int64(opts.Now()))
+	return m
 }
 
 func (m *Map) current() *table {
@@ -81,7 +88,7 @@ func (m *Map) build(layout *placement.Layout) *table {
 		self.ID = m.opts.Self
 	}
 	t := &table{
-		layout: layout, self: m.neighbour(self), contacts: contacts(layout, self),
+		layout: layout, self: m.neighbour(self), contacts: contacts(layout, self), standIns: map[shard.ID][]shard.NodeID{},
 		ranks: make([][]*neighbour, layout.Shards()), heirs: make([]*neighbour, layout.Shards()),
 	}
 	for id, nodes := range rank(layout, self.Region) {
@@ -100,6 +107,9 @@ func (m *Map) build(layout *placement.Layout) *table {
 		}
 		if others := apart(layout, self, nodes); len(others) > 0 {
 			t.heirs[id] = m.neighbour(others[0])
+		}
+		if len(nodes) > 1 && nodes[0].ID == self.ID {
+			t.standIns[shard.ID(id)] = []shard.NodeID{nodes[1].ID, t.heirs[id].ID}
 		}
 	}
 	return t
@@ -165,6 +175,9 @@ func (t *table) shardOf(slot shard.Slot) shard.ID { return slot.Shard(len(t.rank
 func (m *Map) Refer(slot shard.Slot, told shard.Instant) (placement.Node, bool) {
 	t, now, last := m.current(), m.opts.Now(), &m.referredAt[slot]
 	rank, before, outdated := t.ranks[t.shardOf(slot)], last.Load(), m.lastLoss(t.wards, now) > told
+	if m.untilNewsSpreads() > 0 {
+		return placement.Node{}, false
+	}
 	if len(rank) == 1 && !outdated || before != 0 && now.Sub(shard.Instant(before)) < referEvery || !last.CompareAndSwap(before, int64(now)) {
 		return placement.Node{}, false
 	}
@@ -208,6 +221,7 @@ type Range struct {
 // has met trouble, so the nodes are probed afresh. A node that is cut off names its heirs.
 func (m *Map) Ranges() (ranges []Range) {
 	t, cutOff := m.current(), m.CutOff()
+	time.Sleep(m.untilNewsSpreads())
 	ctx, cancel := context.WithTimeout(m.ctx, probeEvery)
 	defer cancel()
 	began, probed := m.opts.Now(), map[*neighbour]bool{}

@@ -16,3 +16,11 @@ const (
 	// referEvery is the least time between two referrals of one slot.
 	referEvery = time.Second
 )
+
+// For succession.go.
+const (
+	// MapLife is how long a client is taken to keep an old map that it does not use.
+	MapLife = time.Minute
+	// newsTime is how much later than its neighbours a node may get a layout.
+	newsTime = 300 * time.Millisecond
+)

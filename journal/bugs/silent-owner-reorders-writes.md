@@ -1,0 +1,15 @@
+# A cluster client's writes can swap if their first owner stands still
+
+Status: open. No server can avoid it.
+
+**Found by** reading the code, as the rest of [the bug with drains](owner-change-reorders-writes.md).
+
+**How it shows.** A client sends a write, and neither waits for it nor hangs up. The network holds it, or its node is paused or over a second behind. The client gets a new map, and its next write of the key lands first.
+The same can happen when ioredis sends a closed connection's commands to several nodes, or if a client keeps an old map for over a minute in which nobody uses one for that shard.
+
+**Why no node can order them.** The new owner gets the same bytes as from a client that has nothing under way elsewhere, and is promised to serve that one while the old owner is silent.
+An old owner that gets the first write late cannot tell it from another client's, which was sent later and must run. Nothing names a client on both connections.
+
+Wait for a write's reply before the next write to its key, or send both in one pipeline or transaction.
+
+**Test.** `TestWritesToTwoOwnersHaveNoOrderUnlessOneWaits`, which is expected to fail.
