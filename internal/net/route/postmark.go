@@ -15,19 +15,21 @@ import (
 const firstGrace = 20 * time.Millisecond
 
 // repost follows a primary's refusal of a write that was overtaken. Once that has happened twice the way
-// is slow for good, and the grace covers it. So a key that others keep writing starves nobody.
+// is slow for good, or a clock was read poorly, and the grace grows until it covers that.
+// So a key that others keep writing starves nobody.
 func (r *Router) repost(c *call, now shard.Instant) {
-	grace := firstGrace
-	if c.reposted {
-		grace += 2 * now.Sub(c.sentAt)
+	if c.grace == 0 {
+		c.grace = firstGrace
+	} else {
+		c.grace = 2 * max(c.grace, now.Sub(c.sentAt))
 	}
-	mark := c.plan.Postmark(grace)
+	mark := c.plan.Postmark(c.grace)
 	if mark.Yields <= c.postmark.Yields || !c.plan.Wanted() {
 		c.last.Code = wire.Unavailable
 		r.fail(c, c.last)
 		return
 	}
-	c.postmark, c.reposted, c.setBack = mark, true, true
+	c.postmark, c.setBack = mark, true
 	r.sendWrite(c, now)
 }
 

@@ -10,7 +10,8 @@ import (
 )
 
 // slowWayToAHotKey returns a router whose writes reach the primary late, through a forwarder. Others write their key all the time.
-func slowWayToAHotKey(t *testing.T, level shard.Level) *Router {
+// Its clock is further on than the forwarder has read.
+func slowWayToAHotKey(t *testing.T, level shard.Level, misread time.Duration) *Router {
 	f := newFakeCluster(t)
 	layout := *f.layout.Load()
 	layout.Level, layout.Version = level, layout.Version+1
@@ -20,7 +21,7 @@ func slowWayToAHotKey(t *testing.T, level shard.Level) *Router {
 	}
 	f.nodes[0].behave(func(req *wire.Request, response *wire.Response) bool {
 		if mark := req.Write.Postmark; mark != (shard.Postmark{}) {
-			if time.Sleep(4 * firstGrace); clock.Now() > mark.Yields {
+			if time.Sleep(4 * firstGrace); clock.Now().Add(misread) > mark.Yields {
 				response.Refusal = *wire.Refuse(wire.Conflict, "overtaken")
 			}
 		}
@@ -49,9 +50,17 @@ func TestAnOvertakenWriteIsPostedAnewOnlyForAClientThatWaits(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			plan := Plan{Timeout: patient, Wanted: func() bool { return test.wanted }, Postmark: test.postmark}
-			if result := slowWayToAHotKey(t, test.level).Do(t.Context(), put("k"), plan); (result.Err == nil) != test.lands {
+			if result := slowWayToAHotKey(t, test.level, 0).Do(t.Context(), put("k"), plan); (result.Err == nil) != test.lands {
 				t.Errorf("got %v", result.Err)
 			}
 		})
+	}
+}
+
+func TestAPoorReadingOfThePrimarysClockStarvesNoWrite(t *testing.T) {
+	t.Parallel()
+	plan := Plan{Timeout: patient, Wanted: func() bool { return true }, Postmark: postmarkOfNow}
+	if result := slowWayToAHotKey(t, shard.Level4, 2*time.Second).Do(t.Context(), put("k"), plan); result.Err != nil {
+		t.Error(result.Err)
 	}
 }
