@@ -34,6 +34,8 @@ func (r *Router) repost(c *call, now shard.Instant) {
 }
 
 // translate puts a postmark on the node's clock. Both times then lie about one way's trip later than they were.
+// It allows for no drift, since the bound on that is far above the grace.
 func (s *stamper) translate(mark shard.Postmark) shard.Postmark {
-	return shard.Postmark{Sent: s.clock.older.latest(mark.Sent), Yields: s.clock.best.earliest(mark.Yields).Add(s.distance)}
+	best := s.clock.best
+	return shard.Postmark{Sent: best.read.Add(mark.Sent.Sub(best.asked)), Yields: best.read.Add(mark.Yields.Sub(best.answered) + s.distance)}
 }

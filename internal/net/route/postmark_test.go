@@ -64,3 +64,13 @@ func TestAPoorReadingOfThePrimarysClockStarvesNoWrite(t *testing.T) {
 		t.Error(result.Err)
 	}
 }
+
+func TestAWriteDoesNotYieldToOneThatWasSentWithIt(t *testing.T) {
+	const trip = 200 * time.Millisecond
+	asked := clock.Now()
+	k := newNodeClock(sample{asked: asked, read: asked.Add(time.Hour), answered: asked.Add(trip)})
+	s, sent := stamper{clock: &k, distance: trip}, asked.Add(sampleEvery)
+	if mark := s.translate(shard.Postmark{Sent: sent, Yields: sent.Add(firstGrace)}); mark.Yields.Sub(mark.Sent) != firstGrace {
+		t.Errorf("by an old reading of a far clock, its grace is %v", mark.Yields.Sub(mark.Sent))
+	}
+}
