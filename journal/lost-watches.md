@@ -11,7 +11,7 @@ The new server sees only a connection's first transaction, with no watch. The ol
 | Note a watch when its connection ends | Not built. It is exact and nearly free, and a crash leaves no note. |
 | One mark for the cluster, in the layout | Not built. One program's `WATCH` would fail all the others' first transactions. |
 | A key for each open watch | Not built. It is the most exact, but takes two commits for each watch, and scans, counts, feeds and backups would all have to hide it. |
-| A request id for each watched key and tag | Chosen. |
+| A request id for each watched key and tag | Chosen, and since [indexed by the primary](#an-index-on-the-primary). |
 
 A shard already remembers request ids for three minutes, through any failover, and no read shows them. So a mark needs no new stored format. Its id is a hash of the key or tag, the minute and the connection's name.
 An id cannot be renewed while it is remembered, which is why it holds the minute. A transaction asks for four minutes' ids side by side, and so finds a mark for at least two minutes.
@@ -29,7 +29,7 @@ An id cannot be withdrawn either. At first a mark did not say whether its watch 
 | Remember ends in the server's memory | Not built. It does nothing behind a load balancer. |
 | Let each mark fail one transaction only | Not built. A bystander could use it up, and the real one would run unguarded. |
 | One sequence of marks for all servers, each with its end | Not built. Servers compete for each number, and a search reads every watch of three minutes. |
-| A sequence for each server, with marks for "n has begun" and "all up to n have ended" | Chosen. Servers compete once a minute for a subject. A search finds the last of n watches in about 2 log2 n questions for each other server. |
+| A sequence for each server, with marks for "n has begun" and "all up to n have ended" | Built, and later replaced. Servers compete once a minute for a subject. A search finds the last of n watches in about 2 log2 n questions for each other server. |
 
 The end is marked after the reply has left. In the other order, a crash between the two would let ioredis send the transaction again, unguarded. So a search waits up to a second for an end, which also covers a short watch that is open on another server.
 
@@ -38,3 +38,27 @@ So a transaction that waits also writes numbered marks which say that its server
 The same ten clients then got no error and 353 commits, against 2,900 with no marks at all, side by side on a busy machine. Every attempt there has a new connection, and so searches.
 
 A server trusts its own open connections. That gives up one case which the first design caught: a client that comes back to the same server while its old connection still looks open there.
+
+## An index on the primary
+
+The sequences failed far from the primary. A search took a round trip for each question, so [four gateways with four watches each used up a command's time](bugs/first-ioredis-transaction-times-out.md).
+And a reply that has left [can still be lost](bugs/exec-in-flight-is-resent-unguarded.md).
+
+| Option | Outcome |
+|---|---|
+| Ask many questions side by side | Not built. It still takes several rounds, and a request for each server and minute. |
+| Leave the watch open unless its client has acknowledged the reply | Not built. A proxy acknowledges what it then drops. |
+| Let members recognise a mark by its id, and index the open watches beside their receipts | Chosen. One question lists them. The ids are stored as before, so the index is rebuilt with the receipts and needs no feature level. |
+
+An `EXEC` now also leaves a mark of its own words, which shows any copy of it. So its watch can end as soon as it arrives, and two first transactions no longer wait for each other. The sequences, the marks of life, and the minute in a watch's id all went.
+
+## What no server can do
+
+Take two runs. In both, a connection watches `k` and is then silent, or closes. A new connection with the same name sends `MULTI`, `SET k` and `EXEC`.
+In one run that is the first client again, and it must fail. In the other it is a process that never watches, and it should run. Every server gets the same bytes at the same times, so any rule is wrong in one.
+
+An address does not tell them apart, since processes share one behind a proxy. Nor does a look at the first connection, since a proxy may close it or keep it open, whatever became of its client.
+Nor can a server give ioredis something to bring back. On a new connection it repeats only what its program has set.
+
+So each rule chooses between [a needless error](bugs/unended-watch-fails-others.md) and [an unguarded write](bugs/lost-watch-leaves-no-mark.md). The only way out of both is to refuse `WATCH`, which stops every such program with no fault.
+The error is chosen where a lost watch is likely: for a library that is known to lose them, on a tag that was watched. phpredis 5.3 and node-redis check for a reconnect themselves.

@@ -20,7 +20,7 @@ It is a refusal, and not a failed condition. A repeat's failure is logged, and w
 
 With no grace, two servers that write one hot key would refuse each other at every jitter, and one with a slower way would never get through. To let it through without a grace, the primary would have to stop the key for a round trip to each far writer.
 So another write may be sent up to 20 ms later and still come first. From the second refusal on, the grace doubles, and is at least twice what the last attempt took.
-At first it went by that time alone, and postmarks allowed for the worst drift, as deadlines do. A few seconds after a clock was read, that made even a quick attempt look late, and `redis-benchmark` got an error for its one key.
+At first it went by that time alone, and postmarks allowed for the worst drift, as deadlines do. On a busy machine `redis-benchmark` then got an error for its one key. The likely cause is a poor reading of a clock, which with that allowance makes even a quick attempt look late.
 Now they allow for none, and a refusal has the clock read again. So clocks that do drift apart can add to the grace what they gain in ten seconds.
 What remains is a client that gives up and writes again within the grace, while the network holds that very attempt. For a write that starts at once, that takes a timeout of under 20 ms.
 

@@ -1,13 +1,12 @@
 # A transaction can still run without the `WATCH` that its client lost
 
-Status: open.
+Status: open. [No server can avoid it](../lost-watches.md#what-no-server-can-do) without failing programs that never watch.
 
 **Found by** the tester of known bugs, as the rest of [the bug with ioredis](exec-runs-unguarded-after-reconnect.md).
 
 **How it shows.** A library reconnects by itself between `WATCH` and `EXEC`, and the transaction runs although the key has changed. It takes a library that does not call itself ioredis,
 or a transaction that comes over two minutes late, writes nothing or touches none of the watched tags. If the new connection has a second `WATCH`, it is enough that the transaction does not name the first one's key.
-It also runs if ioredis comes back to the same server before that has seen the old connection end, or sends a transaction again whose reply was lost in the network.
-Other servers take that server's word while one of its transactions on the tag is itself waiting for a watch to end.
+It also runs if ioredis comes back to the same server before that has seen the old connection end. A primary of an earlier release shows no marks.
 
 **Cause.** Such a transaction has the same bytes as one from a client that never watched, which must run.
 

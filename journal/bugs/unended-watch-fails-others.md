@@ -1,11 +1,11 @@
 # An ioredis watch that never ends fails other connections' transactions
 
-Status: open.
+Status: open. [No server can avoid it](../lost-watches.md#what-no-server-can-do) without losing writes.
 
 **Found by** reading the code, as the rest of [the bug with finished watches](ioredis-fresh-connection-always-conflicts.md).
 
 **How it shows.** An ioredis connection ends with a watch open, by a fault or by `disconnect()`. For up to three minutes, the first transaction on that tag of each ioredis connection with the same `connectionName` gets `CONFLICT`, unless it has a watch of its own and does not name the first one's key unwatched.
-A watch that stays open for over a second does the same to the clients of other servers. Nothing is written, and a retry on the same connection runs.
+A watch that stays open for over a second does the same to the clients of other servers. So does a finished transaction with a watch, to one with the very same commands and none, which gets `UNKNOWN`. Nothing is written, and a retry on the same connection runs.
 
 **Cause.** Nothing tells such a transaction from that of the client which lost the watch. Nor can a server ask another whether it still has a connection.
 

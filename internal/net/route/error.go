@@ -36,10 +36,13 @@ func (e *Error) Unwrap() error { return e.Cause }
 // Is matches the Word for e's code.
 func (e *Error) Is(target error) bool { return target == Word(e.Code) }
 
+// MayCommit begins the reason that MakeUnknown gives.
+const MayCommit = "the write may or may not commit: "
+
 // MakeUnknown withdraws the promise that nothing was written, and keeps the reason.
 func (e *Error) MakeUnknown() {
 	if e.Code != wire.Unknown {
-		e.Code, e.Reason = wire.Unknown, "the write may or may not commit: "+e.Reason
+		e.Code, e.Reason = wire.Unknown, MayCommit+e.Reason
 	}
 }
 

@@ -34,7 +34,7 @@ func (r *Router) repost(c *call, now shard.Instant) {
 }
 
 // translate puts a postmark on the node's clock. Both times then lie about one way's trip later than they were.
-// It allows for no drift, since the bound on that is far above the grace.
+// It allows for no drift, since the bound on that would use up the grace between two readings.
 func (s *stamper) translate(mark shard.Postmark) shard.Postmark {
 	best := s.clock.best
 	return shard.Postmark{Sent: best.read.Add(mark.Sent.Sub(best.asked)), Yields: best.read.Add(mark.Yields.Sub(best.answered) + s.distance)}

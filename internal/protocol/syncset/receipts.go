@@ -36,6 +36,7 @@ type bucket struct {
 	runs  runTable
 	// A record is its outcome, and the way back to the run's previous receipt.
 	records []byte
+	watches openWatches
 }
 
 // run is the newest receipt of a run.
@@ -66,6 +67,9 @@ func (r *receipts) add(receipt shard.Receipt, now shard.Instant) int {
 	}
 	r.addedAt = now
 	b := r.bucketFor(receipt)
+	if mark, ok := receipt.Request.Mark(); ok {
+		defer r.noteMark(mark) // An empty bucket cannot be searched.
+	}
 	key, serial := splitID(receipt.Request)
 	newest, continues := b.runs.put(key)
 	last := *newest
@@ -110,7 +114,7 @@ func (r *receipts) age(now shard.Instant) (bytes int) {
 		r.forget(r.buckets[n-1].start + shard.LogTime(now.Sub(r.addedAt)/time.Millisecond))
 	}
 	for _, b := range r.buckets {
-		bytes += b.runs.bytes() + cap(b.records)
+		bytes += b.runs.bytes() + cap(b.records) + len(b.watches)*openWatchBytes
 	}
 	return bytes
 }

@@ -208,6 +208,10 @@ func (p *primary) recall(w *shard.Write) waiter {
 // evaluate runs a write against the end of the log, and logs its effects (W1).
 func (p *primary) evaluate(w *shard.Write) waiter {
 	last, scratch, before := p.copy.Last().Position, &p.node.scratch, p.node.lookedUp
+	if asked := w.Asked(); asked != nil {
+		p.copy.Want(p.host.Now)
+		return waiter{position: last, outcome: shard.AnswerWith(p.findMarks(asked)).Pack(), unlogged: true}
+	}
 	scratch.Sparing = p.node.receipts.tight() // One large reply would then hold up all writes for seconds.
 	effects, outcome := scratch.Evaluate(w.Ops, p, last+1, p.host.TimeOfDay())
 	p.chargeWork(w, effects, before)
@@ -218,7 +222,7 @@ func (p *primary) evaluate(w *shard.Write) waiter {
 		}
 		last = p.copy.Last().Position // Another try would look up as much again.
 	}
-	if outcome.Failure != shard.NoFailure && !w.LogsFailure() || p.host.Err != nil {
+	if outcome.Failure != shard.NoFailure && !w.Repeat || p.host.Err != nil {
 		p.copy.Want(p.host.Now)
 		return waiter{position: last, outcome: outcome.Pack(), unlogged: true}
 	}

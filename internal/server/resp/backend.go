@@ -36,7 +36,7 @@ type backend struct {
 	shunned    []shunning     // By shard.
 	deletions  []deletions    // By shard.
 	turns      turns
-	watched    ledgers
+	watches    openWatches
 	claims     precedence
 	gateway    bool
 	level      func() shard.Level

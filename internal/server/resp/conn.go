@@ -132,7 +132,7 @@ func (c *conn) serveBatches(more bool) {
 }
 
 func (c *conn) end() {
-	c.watcher.leave()
+	c.loseWatch()
 	c.stopWaiting()
 	c.endSubscription()
 	c.server.open.Add(-1)
@@ -168,7 +168,6 @@ func (c *conn) finishBatch() bool {
 	c.flush()
 	c.stopTiming()
 	c.sendKept()
-	c.markEnds()
 	c.payArrears()
 	c.shrink()
 	c.yieldFloor()

@@ -145,9 +145,19 @@ func (f *fakeCluster) commitOne(req *wire.Request) wire.Response {
 	}
 	log := &f.logs[req.Shard]
 	last := shard.Point{Position: shard.Position(len(*log))}
+	if asked := req.Write.Asked(); asked != nil {
+		var found []shard.Mark
+		for id := range f.receipts {
+			m, _ := id.Mark()
+			if slices.ContainsFunc(asked, func(a shard.Mark) bool { return a == m || a.Kind == shard.WatchBegun && a.Subject == m.Subject }) {
+				found = append(found, m)
+			}
+		}
+		return wire.Response{Position: last.Position, Outcome: shard.AnswerWith(found).Pack()}
+	}
 	lookup := func(key []byte) shard.Row { return f.rows[string(key)] }
 	effects, outcome := mutate.Evaluate(req.Write.Ops, lookup, last.Position+1, clock.Wall())
-	if outcome.Failure != shard.NoFailure && !req.Write.LogsFailure() {
+	if outcome.Failure != shard.NoFailure && !req.Write.Repeat {
 		return wire.Response{Position: last.Position, Outcome: outcome.Pack()}
 	}
 	entry := shard.Draft{Request: req.Write.ID, Outcome: outcome.Pack().WithFingerprint(shard.FingerprintOf(req.Write.Ops)), Effects: effects}.After(last)

@@ -183,7 +183,7 @@ func (c *conn) runFlowUntil(enough func() bool) {
 
 // keepFlowing follows a batch, and runs further batches until the flow is empty or it can take no more input.
 func (c *conn) keepFlowing() {
-	for f := c.flow; f.busy() && c.held.loan.bytes == 0 && len(c.watcher.ended) == 0; {
+	for f := c.flow; f.busy() && c.held.loan.bytes == 0; {
 		startAt := c.advance(true)
 		if !f.busy() {
 			return

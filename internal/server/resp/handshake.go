@@ -35,8 +35,7 @@ func (c *conn) ping(a args) {
 func (c *conn) echo(a args) { c.out.bulk(a[1]) }
 
 func (c *conn) quit(args) {
-	c.watcher.endAll()
-	c.markEnds() // Its client will not reconnect.
+	c.endWatch() // Its client will not reconnect.
 	c.out.ok()
 	c.done = true
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,7 +12,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
-	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -61,20 +61,6 @@ func TestTheMarkOfAWatchOutlastsItsNodeAndItsPrimary(t *testing.T) {
 			t.Fatal(err)
 		}
 		devclustertest.WaitReady(t, cluster)
-	}
-	router, err := route.Dial(t.Context(), cluster.Addrs(), route.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer router.Close()
-	// A router repeats an inquiry in a failover, and that must leave the id free for its mark.
-	inquiry := shard.Inquiry(shard.NameRequest([]byte("mark")), []byte("k"))
-	inquiry.Repeat = true
-	for i, w := range []shard.Write{inquiry, {ID: inquiry.ID, Repeat: true, Ops: put([]byte("other"), nil)}} {
-		r := router.Do(t.Context(), &wire.Request{Verb: wire.Change, Write: w}, route.Plan{Timeout: route.MaxWriteTimeout})
-		if got := r.Response.Outcome.Unpack().Failure; r.Err != nil || got != []shard.Failure{shard.ConditionFailed, shard.NoFailure}[i] {
-			t.Errorf("write %d had failure %d, %v", i, got, r.Err)
-		}
 	}
 	dial(t, cluster.Nodes[1].RESP).play(asIoredis + setInMulti("k") + "-CONFLICT ...")
 	dial(t, cluster.Nodes[1].RESP).play(asIoredis + setInMulti("other") + "[+OK]")
@@ -174,4 +160,39 @@ func TestFirstTransactionsDoNotWaitForEachOther(t *testing.T) {
 		})
 	}
 	both.Wait()
+}
+
+// The reply to EXEC is lost, so ioredis sends all that has had none on a new connection.
+func TestATransactionThatIsSentAgainWithoutItsWatchFails(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1})
+	connect := func(node int) *client { return dial(t, cluster.Nodes[node].RESP) }
+	for node, unanswered := range []string{"", "WATCH b => +OK\n"} {
+		first := connect(0)
+		first.play(asIoredis + "WATCH a => +OK")
+		connect(2).play("SET a changed => +OK")
+		first.playAtOnce(unanswered + setInMulti("a") + "*-1")
+		connect(node).play(asIoredis + unanswered + setInMulti("a") + "-...WATCH...\nGET a => 'changed'")
+	}
+	connect(0).play(asIoredis + "WATCH forgotten => +OK\nWATCH a => +OK\n" + setInMulti("a") + "[+OK]")
+	connect(1).play(asIoredis + "WATCH a => +OK\n" + setInMulti("a") + "[+OK]")
+}
+
+func TestWatchesThatHaveEndedCostATransactionOneRoundTrip(t *testing.T) {
+	f := newFake()
+	for range 4 {
+		s, addr := f.serve(t, Options{})
+		dial(t, addr).play(asIoredis + strings.Repeat("WATCH {u}a => +OK\n"+setInMulti("{u}a")+"[+OK]\n", 4) + "QUIT => +OK")
+		s.Close() // It waits for the marks.
+	}
+	var trips atomic.Int32
+	f.locked(func() {
+		f.intercept = func(*wire.Request) *wire.Refusal {
+			trips.Add(1)
+			return nil
+		}
+	})
+	if f.connect(t).play(asIoredis + setInMulti("{u}b") + "[+OK]"); trips.Load() != 2 {
+		t.Errorf("the transaction took %d requests", trips.Load())
+	}
 }

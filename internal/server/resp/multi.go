@@ -28,7 +28,7 @@ func (c *conn) beginMulti(args) {
 
 func (c *conn) endMulti() transaction {
 	t := c.multi
-	c.watcher.endAll()
+	c.endWatch()
 	c.multi, c.queuing, c.watcher.cleared = transaction{}, false, true
 	return t
 }
@@ -61,6 +61,7 @@ func (c *conn) queue(cmd *command, a args) {
 		return
 	}
 	c.multi.steps = append(c.multi.steps, s)
+	c.noteQueued(a)
 	c.acknowledge("QUEUED")
 }
 
@@ -72,7 +73,7 @@ func (c *conn) doom(name string, problem *wire.Refusal) {
 		t.doomed = cmp.Or(t.doomed, problem)
 	case name == "watch": // Its keys bind nothing now, and a pool may lend the connection out as it is.
 		*t = transaction{doomed: problem}
-		c.watcher.endAll()
+		c.endWatch()
 	}
 }
 
@@ -115,7 +116,8 @@ func (c *conn) exec(args) {
 		c.fail(invalid("EXEC without MULTI"))
 		return
 	}
-	c.multi.lostMarks, c.multi.ownMarks = c.suspectMarks(&c.multi), c.watcher.open
+	c.multi.lostMarks = c.suspectMarks()
+	c.endWatch(c.takenMarks()...)
 	t := c.endMulti()
 	if t.doomed != nil {
 		if c.settle(); passing(t.doomed) && t.doomed != errMoved {

@@ -122,12 +122,13 @@ const (
 
 // For lostwatch.go.
 const (
-	// Each period has new marks. A shard remembers one for three minutes from when it was
-	// first written, and so for at least markLife from any WATCH that it stands for.
+	// Each period has new marks of transactions. A shard remembers one for three minutes from when it was
+	// first written, and so for at least markLife from any EXEC that it stands for.
 	markPeriod = time.Minute
 	markLife   = 2 * time.Minute
-	// markEndTime is for one attempt to mark a watch's end. A transaction waits as long for that mark.
+	// markEndTime is for the first attempt to mark a watch's end. A transaction waits as long for that mark.
 	markEndTime  = time.Second
+	watchTrips   = 4 // It waits for so many round trips too.
 	markPollTime = 50 * time.Millisecond
 )
 

@@ -26,8 +26,7 @@ type transaction struct {
 	results []result   // One for each step.
 	watches []shard.Op // Version checks from WATCH.
 	// lostMarks would show that its client has lost a watch. See lostwatch.go.
-	lostMarks []topic
-	ownMarks  []markedWatch
+	lostMarks []shard.Mark
 	broken    bool // A watched key changed, and nothing was done.
 
 	doomed   *wire.Refusal // The first error since MULTI.
@@ -97,7 +96,7 @@ func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 	if !t.changes() {
 		return t.runReads(ctx, l)
 	}
-	if bad := l.findMarks(ctx, t.lostMarks, t.ownMarks); bad != nil {
+	if bad := l.findMarks(ctx, t.shard, t.lostMarks); bad != nil {
 		return bad
 	}
 	if t.needsPrimary() {

@@ -5,7 +5,9 @@ import (
 	"context"
 	"math"
 	"slices"
+	"strings"
 
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -196,7 +198,7 @@ func (l *lane) test(ctx context.Context, checks []shard.Op) (failed *result, _ *
 // wroteNothing takes the refusal of a write that has only checks, whose outcome matters to nobody.
 func wroteNothing(r *wire.Refusal) *wire.Refusal {
 	if r.Code == wire.Unknown {
-		return wire.Refuse(wire.Unavailable, "%s", r.Reason)
+		return wire.Refuse(wire.Unavailable, "%s", strings.TrimPrefix(r.Reason, route.MayCommit))
 	}
 	return r
 }
