@@ -176,7 +176,7 @@ func (r *Request) walk(c *codec) {
 			number(c, &home.Last)
 			text(c, &home.Region)
 		}
-	case Locate, Describe, Inspect, Examine, Weigh, Time, Reach, Holdouts, WeighGroup, Withdraw:
+	case Locate, Describe, Inspect, Examine, Weigh, Time, AgreedTime, Reach, Holdouts, WeighGroup, Withdraw:
 	default:
 		c.fail()
 	}

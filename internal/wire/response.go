@@ -127,7 +127,7 @@ func (r *Response) walk(c *codec) {
 	number(c, &r.Call)
 	typed := c.responseVerb(r)
 	c.code(r)
-	if r.Verb == Time {
+	if r.Verb == Time || r.Verb == AgreedTime {
 		number(c, &r.Wall)
 	} else {
 		number(c, &r.Position)
@@ -165,9 +165,9 @@ func (r *Response) walk(c *codec) {
 		c.entries(&r.Entries)
 	case List:
 		c.listed(r)
-	case Renew:
 	case HandOver:
 		number(c, &r.Count)
+	case Renew, AgreedTime:
 	case Time:
 		number(c, &r.Clock)
 	case Reach:

@@ -15,6 +15,8 @@ import (
 
 var errTakenOver = errors.New("another run has taken over, so this one writes no more")
 
+var errNoClaims = errors.New("the storage is detached or has been emptied")
+
 // share is the shards that a run writes.
 type share string
 
@@ -68,7 +70,7 @@ func (c *claim) check(ctx context.Context) error {
 func (c *claim) holdsAmong(names []string) error {
 	switch own := slices.Index(names, c.name); {
 	case len(names) == 0:
-		return fmt.Errorf("%s is gone, so the storage is detached or has been emptied", depot.Path(c.store, c.path()))
+		return fmt.Errorf("%s is gone, so %w", depot.Path(c.store, c.path()), errNoClaims)
 	case own < 0 || slices.ContainsFunc(names[own+1:], c.overlaps):
 		return errTakenOver
 	}

@@ -12,14 +12,11 @@ import (
 	"io"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/sys/clock"
-	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // Cluster is the cluster that rows leave or enter.
@@ -29,7 +26,7 @@ type Cluster struct {
 	shards   int
 	dial     func(context.Context, shard.NodeID) (net.Conn, error)
 	window   *window
-	lead     atomic.Int64 // From the monotonic clock to the time of day, in milliseconds.
+	time     timeOfDay
 
 	mu     sync.Mutex
 	failed map[shard.NodeID]time.Time // Donors to ask last, until then.
@@ -39,34 +36,11 @@ type Cluster struct {
 func New(router *route.Router, progress io.Writer) *Cluster {
 	c := &Cluster{router: router, shards: router.Layout().Shards(), progress: &lockedWriter{w: progress}, failed: map[shard.NodeID]time.Time{}}
 	c.dial, c.window = c.dialDonor, newWindow()
-	c.lead.Store(int64(clock.Wall() - monotonic()))
-	c.setClock()
 	return c
 }
 
 // Router returns the router that New took.
 func (c *Cluster) Router() *route.Router { return c.router }
-
-func monotonic() shard.WallTime { return millis(time.Duration(clock.Now())) }
-
-// setClock takes what the nodes have last told of the time of day.
-func (c *Cluster) setClock() {
-	if told := c.router.TimeOfDay(0); told != 0 {
-		c.lead.Store(int64(told - monotonic()))
-	}
-}
-
-// now returns the cluster's time of day, less the trip from a node. The machine's wall clock does not count.
-func (c *Cluster) now() shard.WallTime { return monotonic() + shard.WallTime(c.lead.Load()) }
-
-// askTime returns a time of day that is no earlier than that of the call.
-func (c *Cluster) askTime(ctx context.Context, id shard.ID) (shard.WallTime, error) {
-	result := c.ask(ctx, &wire.Request{Verb: wire.Time, Shard: id})
-	if result.Err != nil {
-		return 0, result.Err
-	}
-	return max(c.now(), result.Response.Wall+1), nil
-}
 
 // Shards returns the cluster's number of them.
 func (c *Cluster) Shards() int { return c.shards }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cascade-kv/cascade/internal/admin/depot"
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -102,7 +104,12 @@ func (a *archive) statesAt(ctx context.Context, c *cut) ([]header, error) {
 	for group := range placement.GroupID(len(states)) {
 		reads.Go(func() (err error) {
 			if c.Ends[group] == 0 {
-				states[group], err = a.newestState(ctx, group)
+				// What is left may cover a given moment. It must not pass for the archive's end.
+				if states[group], err = a.newestState(ctx, group); depot.IsLost(err) && c.At != newest {
+					if earlier, failure := a.lastReadableState(ctx, group, math.MaxInt64); failure == nil && earlier.reaches(c.At) {
+						states[group], err = earlier, nil
+					}
+				}
 				c.Ends[group] = states[group].Number
 			} else {
 				states[group], err = a.stateAt(ctx, group, c.Ends[group])
@@ -111,6 +118,11 @@ func (a *archive) statesAt(ctx context.Context, c *cut) ([]header, error) {
 		})
 	}
 	return states, reads.Wait()
+}
+
+// reaches reports that the log of some shard has come to a moment.
+func (h *header) reaches(at shard.WallTime) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(h.Tails)), func(t tail) bool { return t.Through >= at })
 }
 
 // chooseBases makes the manifest of a backup that holds the bases.
@@ -175,7 +187,7 @@ type coverage struct {
 func (c *coverage) narrow(bases []base, through shard.WallTime) {
 	c.from, c.until = max(c.from, bases[0].From), min(c.until, through)
 	for i, b := range bases[1:] {
-		if b.Log != bases[i].Log {
+		if b.Log != bases[i].Log || bases[i].Until != 0 && bases[i].Until+1 < b.From {
 			c.gaps = append(c.gaps, span{bases[i].Until, b.From})
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
 )
 
@@ -99,5 +100,31 @@ func TestTheArchiversOwnClockDatesNothing(t *testing.T) {
 		}
 		a.unlock()
 		cluster.Stop()
+	}
+}
+
+func TestOneNodesWrongClockDatesNothing(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1, Faults: true})
+	c, store, rows := connect(t, cluster, ""), depot.Folder(t.TempDir()), table{}
+	_, stop := follow(t, c, store, FollowOptions{})
+	for _, node := range cluster.Nodes {
+		node.Kill()
+	}
+	wrong := cluster.Nodes[0]
+	must(t, errors.Join(wrong.SetFaults(fault.Rules{WallOffset: time.Hour}), wrong.Restart()))
+	awaitThat(t, "the lone node has told its time", func() bool { return c.router.TimeOfDay(0) > clock.Wall()+millis(time.Hour/2) })
+	time.Sleep(attemptLife + 2*pollEvery)
+	if ahead := c.now() - clock.Wall(); ahead > millis(time.Minute) {
+		t.Errorf("the archiver's time is %d ms ahead", ahead)
+	}
+	must(t, errors.Join(cluster.Nodes[1].Restart(), cluster.Nodes[2].Restart()))
+	await(t, func() error { return c.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: []byte("k")}) })
+	rows["k"] = cell{}
+	must(t, stop())
+	s, got, err := replayed(t.Context(), Origin{Store: store})
+	must(t, err)
+	if got.mustEqual(t, rows); s.covers.until > clock.Wall()+millis(time.Minute) {
+		t.Errorf("at %s, %s", timeText(clock.Wall()), s.covers)
 	}
 }

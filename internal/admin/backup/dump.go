@@ -53,6 +53,7 @@ type dump struct {
 	restart func() (io.Writer, error) // Drops what was written, and returns where to write anew.
 	out     encoder
 	tally   *tally
+	preface []byte
 
 	digest      *digest
 	rows        int64
@@ -69,7 +70,10 @@ func (d *dump) begin() error {
 	d.tally.rows.Add(-d.rows)
 	d.rows, d.digest = 0, newDigest()
 	file, err := d.restart()
-	d.out.Reset(io.MultiWriter(file, d.digest))
+	if file = io.MultiWriter(file, d.digest); err == nil && d.preface != nil {
+		_, err = file.Write(d.preface)
+	}
+	d.out.Reset(file)
 	return err
 }
 
@@ -102,7 +106,9 @@ func (c *Cluster) dumpShard(ctx context.Context, id shard.ID, d *dump) (*Part, e
 }
 
 // saveShard stores a shard as a compressed file, unless the run has been replaced. Of what it is given, it needs the shard and the file.
-func (c *Cluster) saveShard(ctx context.Context, stillLeads func(context.Context) error, store depot.Store, wanted Part, t *tally) (*Part, error) {
+func (c *Cluster) saveShard(
+	ctx context.Context, stillLeads func(context.Context) error, store depot.Store, wanted Part, preface []byte, t *tally,
+) (*Part, error) {
 	var draft depot.Draft
 	discard := func() {
 		if draft != nil {
@@ -115,7 +121,7 @@ func (c *Cluster) saveShard(ctx context.Context, stillLeads func(context.Context
 		draft, err = store.Begin(ctx, wanted.file())
 		return draft, err
 	}
-	part, err := c.dumpShard(ctx, wanted.Shard, &dump{restart: restart, out: newCompressor(), tally: t})
+	part, err := c.dumpShard(ctx, wanted.Shard, &dump{restart: restart, out: newCompressor(), tally: t, preface: preface})
 	if err == nil {
 		err = commitUnder(ctx, stillLeads, store, wanted.file(), draft)
 	}

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -77,22 +78,31 @@ func (a *Archiver) start(ctx context.Context, store depot.Store) (err error) {
 	} else if !fences {
 		fmt.Fprintf(a.progress, "%s lacks conditional writes and locks, so nothing there would stop an archiver of an earlier release\n", store)
 	}
-	a.setClock()
-	a.began = a.now()
-	claims, claiming := errgroup.WithContext(ctx)
+	if a.began, err = a.askTime(ctx, 0); err != nil {
+		return err
+	}
 	for i, ids := range a.archive.Groups {
 		if group := placement.GroupID(i); len(ids) > 0 && (len(a.Groups) == 0 || slices.Contains(a.Groups, group)) {
-			w := newGroupWriter(a, group)
-			a.groups = append(a.groups, w)
-			claims.Go(func() error { return w.takeOver(claiming) })
+			a.groups = append(a.groups, newGroupWriter(a, group))
 		}
 	}
 	a.bases = semaphore.NewWeighted(int64(jobsFor(len(a.groups))))
-	return claims.Wait()
+	if err := a.eachGroup(ctx, (*groupWriter).checkReadable); err != nil {
+		return err
+	}
+	return a.eachGroup(ctx, (*groupWriter).takeOver)
+}
+
+func (a *Archiver) eachGroup(ctx context.Context, do func(*groupWriter, context.Context) error) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	for _, w := range a.groups {
+		tasks.Go(func() error { return do(w, ctx) })
+	}
+	return tasks.Wait()
 }
 
 // Run archives until ctx ends, and then stores the writes that were acknowledged until then. It waits
-// out any failure of the cluster or the store. It ends sooner only if its credentials are refused, or another run takes over.
+// out any failure of the cluster or the store. It ends sooner only if its credentials are refused, or it loses its claim.
 func (a *Archiver) Run(ctx context.Context) error {
 	defer a.unlock()
 	tasks, running := errgroup.WithContext(ctx)
@@ -102,7 +112,16 @@ func (a *Archiver) Run(ctx context.Context) error {
 	tasks.Go(func() error {
 		for clock.Sleep(running, pollEvery) == nil {
 			_, _ = a.router.Homes(running, "", route.Plan{Timeout: attemptLife}) // It updates the layout.
-			a.setClock()
+		}
+		return nil
+	})
+	tasks.Go(func() error {
+		for id := shard.ID(0); clock.Sleep(running, pollEvery) == nil; {
+			asking, cancel := context.WithTimeout(running, attemptLife)
+			if _, err := a.askTime(asking, id); err != nil { // The last answer holds meanwhile.
+				id = rand.N(shard.ID(a.shards))
+			}
+			cancel()
 		}
 		return nil
 	})

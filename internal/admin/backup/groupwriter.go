@@ -42,7 +42,7 @@ type groupWriter struct {
 	next       header // Of the segment that is being gathered. It always has the catalog.
 	entries    []byte
 	newCatalog bool
-	losses     map[shard.ID]loss
+	losses     map[string]loss // By the file of a base.
 }
 
 // storedState sums up a group's newest segment.
@@ -55,7 +55,7 @@ type storedState struct {
 
 func newGroupWriter(a *Archiver, group placement.GroupID) *groupWriter {
 	w := &groupWriter{Archiver: a, group: group, ids: a.archive.Groups[group], places: semaphore.NewWeighted(shardsAtOnce), full: make(chan struct{}, 1)}
-	w.emptied.L, w.losses = &w.mu, map[shard.ID]loss{}
+	w.emptied.L, w.losses = &w.mu, map[string]loss{}
 	return w
 }
 
@@ -95,6 +95,9 @@ func (w *groupWriter) keepStoring(ctx context.Context, ended <-chan struct{}) er
 		for err := w.upload(ctx, segment); err != nil; err = w.upload(ctx, segment) {
 			if errors.Is(err, errTakenOver) || errors.Is(err, depot.ErrCredentials) || clock.Sleep(ctx, pollEvery) != nil {
 				return err
+			}
+			if errors.Is(err, errNoClaims) && w.lostOnlyItsClaim(ctx) {
+				return fmt.Errorf("%s has been deleted, so this run cannot tell whether another has taken over; start it again", depot.Path(w.archive.store, w.claim.path()))
 			}
 			w.complain(err)
 		}
@@ -218,14 +221,15 @@ func (w *groupWriter) addBase(b base, began shard.WallTime) {
 	w.next.Tails[b.Shard], w.next.Catalog[b.Shard], w.newCatalog = end, append(w.next.Catalog[b.Shard], b), true
 }
 
-// endLog records a gap.
-func (w *groupWriter) endLog(id shard.ID) (through shard.WallTime) {
+// endLog records a gap, and returns the moment after which it begins.
+func (w *groupWriter) endLog(id shard.ID) shard.WallTime {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	through = w.next.Tails[id].Through
-	for i, b := range w.next.Catalog[id] {
-		w.next.Catalog[id][i].Until = cmp.Or(b.Until, through)
-	}
+	w.next.endLog(id)
+	w.shorten(id)
 	w.next.LastGap, w.newCatalog = w.now(), true
-	return through
+	if bases := w.next.Catalog[id]; len(bases) > 0 {
+		return bases[len(bases)-1].Until
+	}
+	return shard.WallTime(w.archive.Started.UnixMilli())
 }

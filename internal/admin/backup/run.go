@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/klauspost/compress/zstd"
 	"golang.org/x/time/rate"
 
 	"github.com/cascade-kv/cascade/internal/admin/depot"
@@ -139,7 +140,17 @@ func (r *backupRun) keepOrSave(ctx context.Context, id shard.ID, earlier *Part, 
 		run, _, _ := strings.Cut(r.claim.name, ".")
 		file = fmt.Sprintf("shard-%05d-%s.jsonl.zst", id, run)
 	}
-	return r.saveShard(ctx, r.stillLeads, r.store, Part{Shard: id, File: file}, t)
+	return r.saveShard(ctx, r.stillLeads, r.store, Part{Shard: id, File: file}, r.preface(), t)
+}
+
+// preface returns a frame with the run's name, which zstd passes over. A bucket's version of a
+// file is a hash, so a late upload could replace one that had the bytes of an earlier run's.
+func (r *backupRun) preface() []byte {
+	if len(r.claim.earlier) == 0 {
+		return nil
+	}
+	frame, _ := (&zstd.Header{Skippable: true, SkippableSize: uint32(len(r.claim.name))}).AppendTo(nil) // That never fails.
+	return append(frame, r.claim.name...)
 }
 
 // finish comes after the run has recorded every shard, so a later run that it races keeps the same files.

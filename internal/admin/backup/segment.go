@@ -82,6 +82,13 @@ type header struct {
 	SHA256 string          `json:"sha256"` // Of the compressed entries.
 }
 
+// endLog says that a shard's log does not go on.
+func (h *header) endLog(id shard.ID) {
+	for i, b := range h.Catalog[id] {
+		h.Catalog[id][i].Until = cmp.Or(b.Until, h.Tails[id].Through)
+	}
+}
+
 // tail is the end of a shard's archived log.
 type tail struct {
 	Log     unbroken       `json:"log"`

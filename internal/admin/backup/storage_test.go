@@ -193,3 +193,20 @@ func TestPruningFreesABucketWithVersioning(t *testing.T) {
 		bug.Errorf("pruning only hid %d bases", hidden.Load())
 	}
 }
+
+// A bucket's version of a file is a hash of its bytes. If a run stored those of an earlier one, a late upload could still replace them.
+func TestALaterRunNeverStoresTheBytesOfAnEarlierOne(t *testing.T) {
+	c, store, sums := oneShard(t), depot.Folder(t.TempDir()), map[string]bool{}
+	put(t, c, "k")
+	must(t, depot.WriteFile(t.Context(), store, manifestName, c.newManifest().encode()))
+	for range 3 {
+		r, err := c.startRun(t.Context(), store, c.newManifest(), everyGroup)
+		must(t, err)
+		part, err := r.keepOrSave(t.Context(), 0, nil, new(tally))
+		must(t, err)
+		sums[part.SHA256] = true
+	}
+	if len(sums) != 3 {
+		t.Errorf("three runs stored %d different files", len(sums))
+	}
+}

@@ -23,6 +23,7 @@ type TagPlan struct {
 	tag      []byte
 	wanted   tagRows
 	versions map[string]shard.Position // Of the keys that exist.
+	listedAt shard.Position
 }
 
 // tagRows is a rowSink that keeps one tag's keys, each as a whole item.
@@ -92,10 +93,17 @@ func (c *Cluster) PlanTag(ctx context.Context, from Origin, tag string) (*TagPla
 	if len(p.wanted.items) == 0 { // A slip in the tag or the time must not delete a user.
 		return nil, fmt.Errorf("the tag %.100q had no key then, so nothing was changed; `cascade del --tag` deletes a tag", tag)
 	}
-	if _, err := c.readShard(ctx, shard.OfTag(p.tag, c.shards), present); err != nil {
+	id := shard.OfTag(p.tag, c.shards)
+	read, err := c.readShard(ctx, id, present)
+	if err != nil {
 		return nil, err
 	}
-	p.compare(present.items, c.router.TimeOfDay(0))
+	now, err := c.askTime(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	p.listedAt = read.at.Position
+	p.compare(present.items, now)
 	if slices.ContainsFunc(slices.Concat(p.Added, p.Replaced), func(key string) bool { return p.wanted.items[key].Type.IsCollection() }) {
 		err = c.requireLevel3(ctx, "the backup has collections")
 	}
@@ -126,7 +134,7 @@ func (p *TagPlan) compare(present map[string]item, now shard.WallTime) {
 // Apply changes the plan's keys and no others: in one write if they fit, and otherwise in several.
 // It stops at a write with a key that has changed since the plan was made.
 func (p *TagPlan) Apply(ctx context.Context) error {
-	w := tagWriter{cluster: p.cluster}
+	w := tagWriter{cluster: p.cluster, tag: p.tag, searched: p.listedAt, written: map[string]bool{}}
 	err := w.write(ctx, p.steps())
 	if conflicts(err) {
 		err = errors.New("a listed key has been written since the list was made, and that write is kept")
@@ -160,49 +168,4 @@ func (p *TagPlan) steps() (steps []tagStep) {
 		steps = append(steps, tagStep{ops: []shard.Op{{Kind: shard.OpDelete, Key: []byte(key)}}, version: p.versions[key]})
 	}
 	return steps
-}
-
-// maxTagWriteBytes holds 2 MiB of keys and values, with their framing.
-const maxTagWriteBytes = 5 << 19
-
-// tagWriter makes writes that fail if one of their keys is not as it was listed, or as the write before left it.
-type tagWriter struct {
-	cluster *Cluster
-	writes  int
-	last    shard.Position
-}
-
-// write halves steps that are too much for one write. Only the primary knows what they would log and look up.
-func (w *tagWriter) write(ctx context.Context, steps []tagStep) error {
-	if len(steps) == 0 {
-		return nil
-	}
-	if ops, bytes := w.guarded(steps); len(steps) == 1 || len(ops) <= shard.MaxBatchKeys && bytes <= maxTagWriteBytes {
-		at, err := w.cluster.commit(ctx, ops)
-		if err == nil {
-			w.writes, w.last = w.writes+1, at
-		}
-		if !isTooLarge(err) || len(steps) == 1 {
-			return err
-		}
-	}
-	if err := w.write(ctx, steps[:len(steps)/2]); err != nil {
-		return err
-	}
-	return w.write(ctx, steps[len(steps)/2:])
-}
-
-func (w *tagWriter) guarded(steps []tagStep) (ops []shard.Op, bytes int) {
-	for _, step := range steps {
-		first := len(ops)
-		if ops = append(ops, step.ops...); !step.continues {
-			ops[first].If, ops[first].Version = shard.IfVersion, step.version
-		} else if first == 0 {
-			ops[first].If, ops[first].Version = shard.IfVersion, w.last
-		}
-	}
-	for _, op := range ops {
-		bytes += len(op.Key) + len(op.Value)
-	}
-	return ops, bytes
 }

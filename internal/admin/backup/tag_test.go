@@ -67,7 +67,7 @@ func TestPuttingATagBackDeletesMoreThanOneWriteCanLookUp(t *testing.T) {
 
 func TestALaterPieceDoesNotMakeADeletedKeyAnew(t *testing.T) {
 	c := oneShard(t)
-	w, key := tagWriter{cluster: c}, []byte("{u}crowd")
+	w, key := tagWriter{cluster: c, tag: []byte("u"), written: map[string]bool{}}, []byte("{u}crowd")
 	add := func(member string, continues bool) error {
 		piece := item{Row: shard.Row{Key: key, Type: shard.TypeSet}, members: []collection.Member{{Name: []byte(member)}}, continues: continues}
 		return w.write(t.Context(), []tagStep{{ops: piece.appendOps(nil), continues: continues}})
@@ -98,4 +98,22 @@ func TestATagOfManySmallMembersIsPutBackInOneWrite(t *testing.T) {
 	if must(t, err); plan.Unchanged != 2 || plan.versions["{u}:count"] != plan.versions["{u}:inbox"] {
 		t.Errorf("%d keys are as they were, with the versions %v", plan.Unchanged, plan.versions)
 	}
+}
+
+func TestPuttingATagBackUndoesNoDeleteThatFollowedItsList(t *testing.T) {
+	c, dir, key := oneShard(t), t.TempDir(), []byte("{u}gone")
+	putAndDelete := func(between func()) {
+		put(t, c, string(key))
+		between()
+		must(t, c.write(t.Context(), shard.Op{Kind: shard.OpDelete, Key: key}))
+	}
+	putAndDelete(func() {
+		_, err := c.Backup(t.Context(), depot.Folder(dir), false)
+		must(t, err)
+	})
+	plan, err := c.PlanTag(t.Context(), folder(dir), "u")
+	must(t, err)
+	putAndDelete(func() {})
+	wantError(t, plan.Apply(t.Context()), "Nothing was changed")
+	exported(t, c).mustEqual(t, table{})
 }

@@ -4,10 +4,19 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 
 	"github.com/cascade-kv/cascade/internal/admin/depot"
 )
+
+// checkReadable comes before any claim, so that a run which could not go on ends no other.
+func (w *groupWriter) checkReadable(ctx context.Context) error {
+	if _, err := w.archive.newestState(ctx, w.group); !depot.IsLost(err) {
+		return err
+	}
+	return nil
+}
 
 // takeOver ends the run that wrote the group before, and goes on from its newest segment.
 func (w *groupWriter) takeOver(ctx context.Context) (err error) {
@@ -31,7 +40,10 @@ func (w *groupWriter) takeOver(ctx context.Context) (err error) {
 // goOnFrom stores the run's first segment. An earlier run checks its claim before each of its own, so it can have only the next
 // one on its way. Some buckets would let that replace this run's. So that number gets a void segment, on which nothing depends.
 func (w *groupWriter) goOnFrom(ctx context.Context, newest segmentNumber) (err error) {
-	if w.next, err = w.archive.stateAt(ctx, w.group, newest); err != nil {
+	if w.next, err = w.archive.stateAt(ctx, w.group, newest); depot.IsLost(err) {
+		err = w.goBack(ctx, newest, err)
+	}
+	if err != nil {
 		return err
 	}
 	w.retention = cmp.Or(w.Retention, w.next.Retention, defaultRetention)
@@ -44,6 +56,26 @@ func (w *groupWriter) goOnFrom(ctx context.Context, newest segmentNumber) (err e
 	}
 	w.newCatalog = true
 	return w.upload(ctx, w.seal(ctx))
+}
+
+// goBack gives up the segments since the last state that can be read, which leaves a gap in every shard.
+func (w *groupWriter) goBack(ctx context.Context, newest segmentNumber, why error) (err error) {
+	retention := w.next.Retention
+	if w.next, err = w.archive.lastReadableState(ctx, w.group, newest); err != nil || w.next.Number == newest {
+		return err
+	}
+	for _, id := range w.ids {
+		w.next.endLog(id)
+	}
+	w.next.LastGap, w.next.Retention = w.now(), cmp.Or(retention, w.next.Retention)
+	fmt.Fprintf(w.progress, "ALERT: the archive has a gap in group %d after its segment %d, as %v; taking new bases\n", w.group, w.next.Number, why)
+	return nil
+}
+
+// lostOnlyItsClaim reports that the store shows the run's last segment, and still no claim.
+func (w *groupWriter) lostOnlyItsClaim(ctx context.Context) bool {
+	version, err := w.archive.store.Version(ctx, segmentName(w.group, w.stored.Load().number))
+	return err == nil && version != depot.Absent && errors.Is(w.claim.check(ctx), errNoClaims)
 }
 
 // upload counts a segment as stored only if the run's claim holds before and after. The name alone shows

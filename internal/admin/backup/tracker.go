@@ -126,7 +126,7 @@ func (t *tracker) takeBase(ctx context.Context, log unbroken) error {
 		return err
 	}
 	segment, began := t.nextNumber(), t.now()
-	part, err := t.saveShard(ctx, t.claim.check, t.archive.store, Part{Shard: t.id, File: baseName(t.group, segment, t.id)}, new(tally))
+	part, err := t.saveShard(ctx, t.claim.check, t.archive.store, Part{Shard: t.id, File: baseName(t.group, segment, t.id)}, nil, new(tally))
 	if err != nil {
 		return err
 	}

@@ -30,6 +30,8 @@ func (n *node) describe(req *wire.Request, awaitTurn func()) *wire.Response {
 		n.reach(req.Shard, out)
 	case wire.Time:
 		out.Clock, out.Wall = clock.Now(), n.toldTime()
+	case wire.AgreedTime:
+		out.Wall, err = n.agreedTime()
 	case wire.Renew:
 		err = n.renew(req.Shard, req.Generation)
 	case wire.Describe:

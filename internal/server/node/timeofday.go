@@ -1,9 +1,12 @@
 package node
 
 import (
+	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -62,4 +65,16 @@ func (n *node) toldTime() shard.WallTime {
 		return router.TimeOfDay(now)
 	}
 	return now
+}
+
+var errNoAgreedTime = errors.New("no other host's clock has confirmed this node's time of day")
+
+// agreedTime answers wire.AgreedTime. A cluster on one host has only its own clock.
+func (n *node) agreedTime() (shard.WallTime, error) {
+	reading, layout := n.engine.time.reading.Load(), n.layout.Load()
+	elsewhere := func(other placement.Node) bool { return !layout.SameHost(n.ID, other.ID) }
+	if reading == nil || !reading.Agreed && slices.ContainsFunc(layout.Nodes, elsewhere) {
+		return 0, errNoAgreedTime
+	}
+	return reading.At(clock.Now(), n.engine.time.own()).Latest, nil
 }

@@ -1,0 +1,165 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/admin/depot"
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// loss is a file without which a base can be restored only until some moment, or if that is zero not at all.
+type loss struct {
+	missing string
+	until   shard.WallTime
+}
+
+// findLosses notes each base that is not in the store, or whose log has a hole. A tracker whose last one is among them starts afresh.
+func (w *groupWriter) findLosses(ctx context.Context) error {
+	store, newest := w.archive.store, w.stored.Load().number
+	wanted, void := w.listedBases() // First, so that the store's lists have all of their files.
+	bases, err := store.List(ctx, baseFolder(w.group))
+	if err != nil {
+		return err
+	}
+	segments, err := store.List(ctx, logFolder(w.group))
+	if err != nil {
+		return err
+	}
+	first, holes := newest+1, []segmentNumber{}
+	for _, b := range wanted {
+		first = min(first, b.Segment)
+	}
+	for number := first; number <= newest; number++ {
+		if !listed(segments, segmentName(w.group, number)) && !slices.Contains(void, number) {
+			holes = append(holes, number)
+		}
+	}
+	for _, b := range wanted {
+		found, last := loss{missing: b.File}, segmentNumber(0)
+		if listed(bases, b.File) {
+			next, _ := slices.BinarySearch(holes, b.Segment)
+			if next == len(holes) {
+				continue
+			}
+			found.missing, last = segmentName(w.group, holes[next]), holes[next]-1
+		}
+		if err := w.confirmLoss(ctx, b, found, last, void); err != nil {
+			return err
+		}
+	}
+	w.surveyed.Store(true)
+	return nil
+}
+
+func listed(names []string, file string) bool {
+	_, found := slices.BinarySearch(names, path.Base(file))
+	return found
+}
+
+func (w *groupWriter) listedBases() (bases []base, void []segmentNumber) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, id := range w.ids {
+		bases = append(bases, w.next.Catalog[id]...)
+	}
+	return bases, slices.Clone(w.next.Void)
+}
+
+// confirmLoss notes a loss, after which the log of a base goes on through the segment last.
+func (w *groupWriter) confirmLoss(ctx context.Context, b base, found loss, last segmentNumber, void []segmentNumber) error {
+	w.mu.Lock()
+	known := w.losses[b.File].missing == found.missing
+	w.mu.Unlock()
+	if known {
+		return nil
+	}
+	for ; last >= b.Segment && found.until == 0; last-- {
+		if h, _, err := w.archive.readSegment(ctx, w.group, last, headerOnly); err != nil && !depot.IsLost(err) {
+			return err
+		} else if err == nil && !slices.Contains(void, last) {
+			found.until = h.Tails[b.Shard].Through
+		}
+	}
+	// The volume may only have been away, or a later run may have pruned the file.
+	if version, err := w.archive.store.Version(ctx, found.missing); err != nil || version != depot.Absent {
+		return err
+	}
+	if err := w.claim.check(ctx); err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.losses[b.File] = found; w.shorten(b.Shard) {
+		fmt.Fprintf(w.progress, "ALERT: the storage has lost %s, so the archive lacks some earlier moments of shard %d\n", found.missing, b.Shard)
+		w.next.LastGap = w.now()
+	}
+	return nil
+}
+
+// shorten makes a shard's bases say what their losses have left of them, but for one whose log goes on.
+// It reports that some moment is no longer covered. The caller holds w.mu.
+func (w *groupWriter) shorten(id shard.ID) (uncovers bool) {
+	bases, open := w.next.Catalog[id], w.lastBase(id)
+	var kept []base
+	for i, b := range bases {
+		found, lost := w.losses[b.File]
+		if !lost || open == &bases[i] || b.Until != 0 && b.Until <= found.until {
+			kept = append(kept, b)
+			continue
+		}
+		w.newCatalog, uncovers = true, uncovers || i+1 == len(bases) || found.until+1 < bases[i+1].From
+		if b.Until = found.until; b.Until >= b.From {
+			kept = append(kept, b)
+		}
+	}
+	w.next.Catalog[id] = kept
+	return uncovers
+}
+
+// lostFile returns one that a restore to the end of a shard's log would need, or "".
+func (w *groupWriter) lostFile(id shard.ID) string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if b := w.lastBase(id); b != nil {
+		return w.losses[b.File].missing
+	}
+	return ""
+}
+
+// uncovered counts the shards of a stored state that cannot be restored to its end.
+func (w *groupWriter) uncovered(stored *storedState) int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	count := len(w.ids)
+	for _, b := range stored.lastBases {
+		if _, lost := w.losses[b.File]; !lost {
+			count--
+		}
+	}
+	return count
+}
+
+// lastReadableState returns the newest state up to a segment whose header and catalog the store still has, and that cannot change.
+func (a *archive) lastReadableState(ctx context.Context, group placement.GroupID, through segmentNumber) (header, error) {
+	names, err := a.store.List(ctx, logFolder(group))
+	if err != nil {
+		return header{}, err
+	}
+	for _, name := range slices.Backward(names) {
+		number := numberOf(name)
+		if len(name) != numberDigits || number > through {
+			continue
+		}
+		switch h, err := a.stateAt(ctx, group, number); {
+		case depot.IsLost(err) && h.Number == number: // All since the lost catalog lack it too.
+			through = h.CatalogIn - 1
+		case !depot.IsLost(err) && !slices.Contains(h.Void, number):
+			return h, err
+		}
+	}
+	return a.stateAt(ctx, group, 0)
+}

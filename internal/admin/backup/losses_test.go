@@ -1,0 +1,108 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/admin/depot"
+	"github.com/cascade-kv/cascade/internal/admin/depot/depottest"
+)
+
+// archivedStep is the end of one segment.
+type archivedStep struct {
+	segment, base string
+	at            time.Time
+	rows          table
+}
+
+// archiveInSteps stores six segments with a write each, and a base before the first and the fourth.
+func archiveInSteps(t *testing.T, c *Cluster, dir string) (steps []archivedStep) {
+	a, err := c.Follow(t.Context(), depot.Folder(dir), FollowOptions{})
+	must(t, err)
+	defer a.unlock()
+	w, rows := &tracker{groupWriter: a.groups[0]}, table{}
+	for i := range 6 {
+		if i%3 == 0 {
+			must(t, w.takeBase(t.Context(), 1))
+		}
+		writeRound(t, c, rows, i)
+		at := quietMoment()
+		end, _ := w.tailOf(0)
+		must(t, errors.Join(w.catchUp(t.Context(), end, 0), w.upload(t.Context(), w.seal(t.Context()))))
+		steps = append(steps, archivedStep{segmentName(0, w.nextNumber()-1), w.lastBase(0).File, at, maps.Clone(rows)})
+	}
+	return steps
+}
+
+func TestAfterALossAnArchiveNamesJustTheMomentsThatItHolds(t *testing.T) {
+	c, dir := oneShard(t), t.TempDir()
+	steps := archiveInSteps(t, c, dir)
+	for _, loss := range []struct {
+		file    string
+		damaged bool
+		held    string // The steps that can still be restored.
+	}{
+		{file: steps[0].base, held: "345"}, {file: steps[1].segment, held: "0345"}, {file: steps[3].base, held: "012345"},
+		{file: steps[3].segment, held: "012"}, {file: steps[4].segment, held: "0123"}, {file: steps[5].segment, damaged: true, held: "01234"},
+	} {
+		t.Run(loss.held, func(t *testing.T) {
+			t.Parallel()
+			copied := t.TempDir()
+			must(t, errors.Join(os.CopyFS(copied, os.DirFS(dir)), os.Remove(filepath.Join(copied, loss.file))))
+			if loss.damaged {
+				must(t, os.WriteFile(filepath.Join(copied, loss.file), []byte("damaged"), 0o600))
+			}
+			restoreEach := func(refusal string) {
+				for i, step := range steps {
+					rows, err := archived(t.Context(), Origin{depot.Folder(copied), step.at})
+					if !strings.Contains(loss.held, fmt.Sprint(i)) {
+						wantError(t, err, refusal)
+					} else if refusal != "" || loss.file != step.base { // Only an archiver passes over a lost base.
+						must(t, err)
+						rows.mustEqual(t, step.rows)
+					}
+				}
+			}
+			restoreEach("")
+			_, stop := follow(t, c, depot.Folder(copied), FollowOptions{})
+			must(t, stop())
+			_, err := Check(t.Context(), folder(copied), io.Discard)
+			must(t, err)
+			restoreEach("does not hold")
+		})
+	}
+}
+
+func TestAnArchiverEndsIfOnlyItsClaimIsLost(t *testing.T) {
+	c, dir := oneShard(t), t.TempDir()
+	a, err := c.Follow(t.Context(), depot.Folder(dir), FollowOptions{})
+	must(t, errors.Join(err, os.RemoveAll(filepath.Join(dir, writerFolder(0)))))
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	wantError(t, a.Run(ctx), "has been deleted")
+	must(t, ctx.Err())
+}
+
+func TestAnArchiverThatCannotReadTheArchiveTakesNothingOver(t *testing.T) {
+	c, server := oneShard(t), depottest.Start(t, depottest.Obeys)
+	first, err := c.Follow(t.Context(), server.Bucket(t, "p"), FollowOptions{})
+	must(t, err)
+	server.Handle(func(r depottest.Request) depottest.Answer {
+		if r.Method == http.MethodGet && strings.Contains(r.Key, logFolder(0)) {
+			return depottest.Refusal(http.StatusForbidden, "AccessDenied")
+		}
+		return server.Do(r)
+	})
+	_, err = c.Follow(t.Context(), server.Bucket(t, "p"), FollowOptions{})
+	wantError(t, err, "AccessDenied")
+	must(t, first.groups[0].claim.check(t.Context()))
+}

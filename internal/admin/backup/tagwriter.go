@@ -1,0 +1,102 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// maxTagWriteBytes holds 2 MiB of keys and values, with their framing.
+const maxTagWriteBytes = 5 << 19
+
+// tagWriter makes writes that fail if one of their keys is not as it was listed, or as the write before left it.
+type tagWriter struct {
+	cluster *Cluster
+	writes  int
+	last    shard.Position
+
+	// An absent key has no version to show that it was written and deleted, so the log must.
+	tag      []byte
+	searched shard.Position
+	written  map[string]bool // From the list through searched.
+}
+
+// write halves steps that are too much for one write. Only the primary knows what they would log and look up.
+func (w *tagWriter) write(ctx context.Context, steps []tagStep) error {
+	if len(steps) == 0 {
+		return nil
+	}
+	if ops, bytes := w.guarded(steps); len(steps) == 1 || len(ops) <= shard.MaxBatchKeys && bytes <= maxTagWriteBytes {
+		checks, err := w.stillAbsent(ctx, steps)
+		if err != nil {
+			return err
+		}
+		at, err := w.cluster.commit(ctx, append(checks[:max(0, min(len(checks), shard.MaxBatchKeys-len(ops)))], ops...))
+		if err == nil {
+			w.writes, w.last = w.writes+1, at
+		}
+		if !isTooLarge(err) || len(steps) == 1 {
+			return err
+		}
+	}
+	if err := w.write(ctx, steps[:len(steps)/2]); err != nil {
+		return err
+	}
+	return w.write(ctx, steps[len(steps)/2:])
+}
+
+// stillAbsent fails if a key that some steps add has existed since the list. It returns checks for the time that follows.
+func (w *tagWriter) stillAbsent(ctx context.Context, steps []tagStep) (checks []shard.Op, _ error) {
+	steps = slices.DeleteFunc(slices.Clone(steps), func(step tagStep) bool { return step.continues || step.version != 0 })
+	if len(steps) == 0 {
+		return nil, nil
+	}
+	if err := w.searchLog(ctx); err != nil {
+		return nil, fmt.Errorf("read the tag's changes since the list: %w", err)
+	}
+	for _, step := range steps {
+		if w.written[string(step.ops[0].Key)] {
+			return nil, wire.Refuse(wire.Conflict, "the key has existed")
+		}
+		checks = append(checks, shard.Unchanged(step.ops[0].Key, 0, w.searched))
+	}
+	return checks, nil
+}
+
+func (w *tagWriter) searchLog(ctx context.Context) error {
+	id := shard.OfTag(w.tag, w.cluster.shards)
+	head, err := w.cluster.committed(ctx, id)
+	for err == nil && w.searched < head {
+		result := w.cluster.ask(ctx, &wire.Request{Verb: wire.Follow, Shard: id, Tag: w.tag, After: w.searched, MaxAge: shard.MaxAge})
+		if result.Err != nil {
+			return result.Err
+		}
+		for _, entry := range result.Response.Entries {
+			for effect := range entry.Effects() {
+				if effect.Kind == shard.Put && effect.Under(w.tag) {
+					w.written[string(effect.Key)] = true
+				}
+			}
+		}
+		w.searched = result.Response.Position
+	}
+	return err
+}
+
+func (w *tagWriter) guarded(steps []tagStep) (ops []shard.Op, bytes int) {
+	for _, step := range steps {
+		first := len(ops)
+		if ops = append(ops, step.ops...); !step.continues {
+			ops[first].If, ops[first].Version = shard.IfVersion, step.version
+		} else if first == 0 {
+			ops[first].If, ops[first].Version = shard.IfVersion, w.last
+		}
+	}
+	for _, op := range ops {
+		bytes += len(op.Key) + len(op.Value)
+	}
+	return ops, bytes
+}

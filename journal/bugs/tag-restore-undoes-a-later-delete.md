@@ -1,0 +1,16 @@
+# `restore --tag` undid a delete that came after its list
+
+Status: fixed.
+
+**Found by** the tester of backups, on real processes.
+
+**How it showed.** The list said that it would add a key. At the prompt a client set and deleted that key, and the restore added it all the same.
+
+**Cause.** Its condition was only that the key be absent.
+
+**Fix.** Before each write that adds keys, it searches the tag's log since the list. For the moment between that and the write, it adds the check that `WATCH` uses, for as many keys as the write has room for.
+That check alone would fail after any long prompt, since a primary remembers deletes only for a while.
+
+**Cost.** If the nodes have trimmed their logs since the list, the command must be run again.
+
+**Test.** `TestPuttingATagBackUndoesNoDeleteThatFollowedItsList`.
