@@ -62,6 +62,12 @@ type Witnesses struct {
 // Restart names one start of a control member from its old folder (S10).
 type Restart string
 
+// Vouches say who has found nothing missing from the control store since its last Restart.
+type Vouches struct {
+	Nodes []NodeID
+	Runs  []Member // Those of which the node had then forgotten nothing.
+}
+
 // Rivals reports that two configs have one epoch and differ. Only a control store that
 // has gone back gives such out.
 func (c Config) Rivals(other Config) bool {

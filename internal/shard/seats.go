@@ -23,6 +23,8 @@ type Seats struct {
 	// Proven is an epoch in which the copy was complete. So it holds all that its node
 	// acknowledged until then, from whichever folder.
 	Proven Epoch `json:"proven"`
+	// ProvenBy is the last run in which it was.
+	ProvenBy BootID `json:"proven_by,string,omitempty"`
 	// Refilled says that the copy may have begun empty after a rebuild of the control store, or half erased,
 	// and has had no proof since. Its node may have freed more than other copies have given back.
 	Refilled bool `json:"refilled,omitempty"`
@@ -48,5 +50,5 @@ func (s Seats) With(config Config) Seats {
 
 // Equal reports whether both say the same.
 func (s Seats) Equal(other Seats) bool {
-	return s.Proven == other.Proven && s.Refilled == other.Refilled && slices.Equal(s.Last, other.Last)
+	return s.Proven == other.Proven && s.ProvenBy == other.ProvenBy && s.Refilled == other.Refilled && slices.Equal(s.Last, other.Last)
 }

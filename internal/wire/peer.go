@@ -31,13 +31,18 @@ var constructors = []func() slab{
 	blank[DatedPong],
 	blank[Poll], blank[Polled],
 	blank[SharedRound], blank[SharedAck], blank[SharedProof], blank[WantChanges],
+	// Any version, from shard.Level4 on:
+	blank[FullDeposition],
 }
 
-const kindsOfV3 = 33 // Up to Deposition.
+const (
+	kindsOfV3 = 33 // Up to Deposition.
+	kindsOfV4 = 40 // Up to WantChanges.
+)
 
 // Since returns the oldest spoken version that has m's kind.
 func Since(m Message) Version {
-	if kinds[reflect.TypeOf(m)] < kindsOfV3 {
+	if k := kinds[reflect.TypeOf(m)]; k < kindsOfV3 || k >= kindsOfV4 {
 		return V3
 	}
 	return V4

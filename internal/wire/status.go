@@ -125,4 +125,6 @@ type Past struct {
 	Intent shard.Intent `json:"intent"`
 	// Unbroken is the node's run in its last seat, if it can prove that its disk has not gone back since that began (S9).
 	Unbroken shard.BootID `json:"unbroken,string,omitempty"`
+	// Broken says that it cannot show that its disk has not gone back since its last proof (S10).
+	Broken bool `json:"broken,omitempty"`
 }

@@ -56,6 +56,8 @@ func everyMessage() (messages []Message) {
 		switch m := m.(type) { // Only their successors carry a roster.
 		case *Canvass:
 			m.Intent.Roster = shard.Roster{}
+		case *Deposition:
+			m.Broken = false
 		case *Testimony:
 			m.Intent.Roster = shard.Roster{}
 		}
@@ -258,5 +260,8 @@ func FuzzResponse(f *testing.F) {
 func TestReleasedKindsKeepTheirNumbers(t *testing.T) {
 	if got := kinds[reflect.TypeOf(&Deposition{})]; got != kindsOfV3-1 {
 		t.Errorf("Deposition is kind %d", got)
+	}
+	if got := kinds[reflect.TypeOf(&WantChanges{})]; got != kindsOfV4-1 {
+		t.Errorf("WantChanges is kind %d", got)
 	}
 }

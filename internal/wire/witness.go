@@ -56,6 +56,8 @@ type Deposition struct {
 	Testimony
 	Revised   shard.Instant  // Of the asker's latest Claim that has arrived.
 	Withdrawn []shard.NodeID // Those of the intent that only withdrawn claims name.
+	// Broken says that the sender cannot show that its disk has not gone back. Only a FullDeposition carries it.
+	Broken bool
 }
 
 func (m *Deposition) walk(c *codec) {
@@ -63,6 +65,14 @@ func (m *Deposition) walk(c *codec) {
 	number(c, &m.Revised)
 	c.intentNodes(&m.Withdrawn)
 	c.roster(&m.Intent.Roster)
+}
+
+// FullDeposition is a Deposition with all of its fields.
+type FullDeposition struct{ Deposition }
+
+func (m *FullDeposition) walk(c *codec) {
+	m.Deposition.walk(c)
+	c.flag(&m.Broken)
 }
 
 // roster is not a part of intent, since a Canvass has none.

@@ -4,10 +4,12 @@ Status: open.
 
 **Found by** the tester of the protocol's fixes, on real processes.
 
-**How it shows.** A group has under ten nodes. Every member has been rebooted, and a follower has been down since before a control member last restarted. The shard waits until that follower starts or an operator gives it up. The store's restart may be long past, and an orderly stop of the whole cluster does not help.
+**How it shows.** A group has under ten nodes. Its members are rebooted together with a control member, and a follower is down. The shard waits until that follower starts or an operator gives it up. An orderly stop of the whole cluster does not help. [Fewer reboots can be enough](rollback-past-a-killed-member.md).
 
-**Cause.** This is the price of the fix for [a rollback past a silent member](rollback-past-a-silent-member.md). The nodes that answer have the same disks as if they had been restored to before that follower joined. The fix stays, since that loss is worse than the wait.
+**What was removed.** The shard also waited if the store's restart was long past. A vouch now names its run, so a restart that the listed runs have outlived costs nothing. `TestS10AnOldRestartOfTheStoreMakesNoRecoveryWait` failed before.
 
-**Not tried.** If a vouch named its boot, a recovery could see that the listed runs had outlived the store's restart, and would not have to wait for a restart of long ago.
+**The rest is forced.** Take two runs that are the same until the members and the store stop, in order or not. In the first, the follower is destroyed, and the others start. In the second, their disks are saved and they start, the follower replaces a member, and a write is confirmed. All stop, the saved disks are put back, and the follower is slow to start. The nodes that answer have the same bytes in both. In the second, the follower is an intact member, so P1 forbids going on. A vouch or a record of an orderly stop is on the saved disks in both runs, so neither tells them apart.
+
+A large group [makes the other choice](rollback-that-no-follower-saw.md), since there the second run needs half of the followers to go back or be cut off too, and the first is the usual case.
 
 **Test.** `TestASmallGroupRecoversFromALossOfPowerWithoutADeadFollower` is expected to fail.

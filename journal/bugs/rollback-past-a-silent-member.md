@@ -1,6 +1,6 @@
 # A rollback past the arrival of a silent member lost its writes
 
-Status: fixed where no disk has a proof. [The case of a killed member](rollback-past-a-killed-member.md) is open.
+Status: fixed. [The case of a killed member](rollback-past-a-killed-member.md) has a file of its own.
 
 **Found by** asking who says which members a recovery must hear. The store and the members' own disks say so, and both can go back. The tester of known bugs then showed it on real processes.
 

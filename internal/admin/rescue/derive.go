@@ -97,7 +97,7 @@ func (e evidence) derive(stopped bool) (shard.Config, error) {
 		return shard.Config{}, fmt.Errorf("no answer from %s; %w", names(e.silent[:len(e.silent)-len(unsealed)]), errUnconfirmed)
 	}
 	if absent := e.unheardFollowers(blind); len(absent) > 0 {
-		return shard.Config{}, fmt.Errorf("members have been rebooted, and only %s could show that they were not restored to before it joined them; "+
+		return shard.Config{}, fmt.Errorf("nodes have been rebooted, and only %s could show that they were not restored to before it joined them; "+
 			"if its disk is gone, start it with an empty folder. Otherwise %w", names(absent), errMayLose)
 	}
 	// A running primary may still be committing, so no other log stays complete.

@@ -241,7 +241,8 @@ func TestAFolderThatWasLeftIsNoWitness(t *testing.T) {
 	l.await("a vouch", func() bool {
 		restart, err := store.LastRestart(t.Context())
 		if err == nil && restart.InQuestion() {
-			vouchers, _ = store.Vouchers(t.Context(), restart, []shard.NodeID{moved.ID, stayed.ID})
+			found, _ := store.Vouchers(t.Context(), restart, []shard.NodeID{moved.ID, stayed.ID})
+			vouchers = found.Nodes
 		}
 		return slices.Contains(vouchers, stayed.ID)
 	})

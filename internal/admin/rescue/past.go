@@ -100,15 +100,29 @@ func (e evidence) unheard() []shard.NodeID {
 	return slices.DeleteFunc(candidates, heard)
 }
 
-// unheardFollowers returns those of the blind nodes that show no copy, if the members may have forgotten that one of them joined, and no other follower need know.
+// unheardFollowers returns those of the blind nodes that show no copy, if rebooted ones may have forgotten a swap, and no other need know of it.
 func (e evidence) unheardFollowers(blind []shard.NodeID) []shard.NodeID {
 	members := e.latestMembers()
 	// A member's proof shows that its disk has not gone back, and not that it still has its seat.
-	forgetful := members
-	if 2*len(e.forgetful()) <= len(members) {
-		forgetful = slices.DeleteFunc(e.forgetful(), func(m shard.Member) bool { return slices.Contains(blind, m.Node) })
+	count := syncset.Blind{Unheard: len(blind)}
+	rebooted := false
+	for _, m := range members {
+		forgetful, unheard := !e.remembersAll(m), slices.Contains(blind, m.Node)
+		if rebooted = rebooted || forgetful && !unheard; forgetful || unheard {
+			count.Members++
+		}
 	}
-	if len(forgetful) == 0 || syncset.CanSpare(len(blind), e.basis().Holders(e.id), shard.Nodes(forgetful)) {
+	holders := e.basis().Holders(e.id)
+	for _, node := range holders {
+		switch c := e.Copy(node, e.id); {
+		case slices.Contains(shard.Nodes(members), node):
+		case slices.Contains(blind, node):
+			count.Followers++
+		case c != nil && c.Past != nil && c.Past.Broken:
+			count.Followers, rebooted = count.Followers+1, true
+		}
+	}
+	if !rebooted && 2*len(e.forgetful()) <= len(members) || !count.MayHideASwap(len(members), holders) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(blind), func(node shard.NodeID) bool { return e.Copy(node, e.id) != nil })

@@ -218,7 +218,7 @@ func TestALateVouchLeavesALaterOneAlone(t *testing.T) {
 	_, err := c.guarded(t.Context(), clientv3.OpPut(restartKey, "second"))
 	must(t, errors.Join(err, c.Vouch(t.Context(), "second", "n0"), c.Vouch(t.Context(), "first", "n0")))
 	vouchers, err := c.Vouchers(t.Context(), "second", []shard.NodeID{"n0"})
-	if must(t, err); len(vouchers) != 1 {
+	if must(t, err); len(vouchers.Nodes) != 1 {
 		t.Error("the vouch for the last restart is gone")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -19,6 +20,10 @@ import (
 const (
 	restartKey  = keyPrefix + "restart"  // The last Restart.
 	vouchPrefix = keyPrefix + "vouches/" // The last Restart that each node has vouched for.
+	runsPrefix  = keyPrefix + "runs/"    // A Restart, and the runs of each node that have checked the store since.
+
+	// maxNamedRuns is how many of a node's latest runs are kept.
+	maxNamedRuns = 16
 )
 
 // ErrUnvouched reports a swap that waits for more nodes to vouch for the store.
@@ -122,24 +127,58 @@ func (c *Client) Vouch(ctx context.Context, r Restart, node shard.NodeID) error 
 	return err
 }
 
-// Vouchers returns those of the nodes that have vouched for r.
-func (c *Client) Vouchers(ctx context.Context, r Restart, nodes []shard.NodeID) (vouchers []shard.NodeID, err error) {
-	for some := range slices.Chunk(nodes, maxTxnShards) {
-		ops := make([]clientv3.Op, len(some))
-		for i, node := range some {
-			ops[i] = clientv3.OpGet(vouchPrefix + string(node))
+// NameRuns adds to the runs for which a node's vouch for r speaks. Only that node writes them.
+func (c *Client) NameRuns(ctx context.Context, r Restart, node shard.NodeID, runs []shard.BootID) error {
+	reply, err := c.guard(ctx, c.pool.queue, clientv3.OpGet(runsPrefix+string(node)))
+	if err != nil {
+		return err
+	}
+	all := runsIn(valueOf(reply.Responses[0]), r)
+	added := slices.DeleteFunc(slices.Clone(runs), func(boot shard.BootID) bool { return slices.Contains(all, boot) })
+	if len(added) == 0 {
+		return nil
+	}
+	all = append(all, added...)
+	value := string(r)
+	for _, boot := range all[max(0, len(all)-maxNamedRuns):] {
+		value += " " + strconv.FormatUint(uint64(boot), 10)
+	}
+	_, err = c.guard(ctx, c.pool.queue, clientv3.OpTxn([]clientv3.Cmp{r.latest()}, []clientv3.Op{clientv3.OpPut(runsPrefix+string(node), value)}, nil))
+	return err
+}
+
+// runsIn leaves out what it cannot read. That only makes a swap hear more nodes.
+func runsIn(value []byte, r Restart) (runs []shard.BootID) {
+	list, current := strings.CutPrefix(string(value), string(r)+" ")
+	for word := range strings.FieldsSeq(list) {
+		if boot, err := strconv.ParseUint(word, 10, 64); current && err == nil {
+			runs = append(runs, shard.BootID(boot))
+		}
+	}
+	return runs
+}
+
+// Vouchers returns those of the nodes that have vouched for r, and the runs that they have named.
+func (c *Client) Vouchers(ctx context.Context, r Restart, nodes []shard.NodeID) (found shard.Vouches, err error) {
+	for some := range slices.Chunk(nodes, maxTxnShards/2) {
+		var ops []clientv3.Op
+		for _, node := range some {
+			ops = append(ops, clientv3.OpGet(vouchPrefix+string(node)), clientv3.OpGet(runsPrefix+string(node)))
 		}
 		reply, err := c.guarded(ctx, ops...)
 		if err != nil {
-			return nil, err
+			return shard.Vouches{}, err
 		}
 		for i, node := range some {
-			if Restart(valueOf(reply.Responses[i])) == r {
-				vouchers = append(vouchers, node)
+			if Restart(valueOf(reply.Responses[2*i])) == r {
+				found.Nodes = append(found.Nodes, node)
+			}
+			for _, boot := range runsIn(valueOf(reply.Responses[2*i+1]), r) {
+				found.Runs = append(found.Runs, shard.Member{Node: node, Boot: boot})
 			}
 		}
 	}
-	return vouchers, nil
+	return found, nil
 }
 
 // WaiveVouching lets swaps go ahead without the nodes that have not vouched.

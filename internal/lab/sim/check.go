@@ -52,6 +52,7 @@ func (t *truth) applied(n *node) {
 // checkPublished checks a proof against true time (F1 to F4).
 func (t *truth) checkPublished(p *process, now published) {
 	c, state := t.cluster, p.node.disk.states[t.id].point
+	t.served[p.node.ID] = true
 	at := p.clock.when(now.proven.Anchor).add(p.clock.span(now.proven.At.Sub(now.proven.Anchor)))
 	switch owed := t.committedBefore(at.add(-clockGrain / 2)); {
 	case now.proven.At > p.now():

@@ -78,13 +78,15 @@ func (n *node) freeze() {
 	}
 }
 
-// restart lets the clock run on from where it stopped, if it did.
-func (k *clock) restart(c *cluster) {
+// restart lets the clock run on from where it stopped, and reports whether it had.
+func (k *clock) restart(c *cluster) bool {
 	if n := len(k.stops); n > 0 && k.stops[n-1].to == stillStopped {
 		if k.stops[n-1].to = c.now; c.chance(0.3) {
 			k.dialledAt = c.now
 		}
+		return true
 	}
+	return false
 }
 
 // stoodStill returns for how long the node's clocks have stopped, over all its runs.

@@ -70,7 +70,8 @@ func heardBy(nodes []*node, kind string) (count uint64) {
 	for _, n := range nodes {
 		if n.process != nil {
 			tally := n.process.core.Heard()
-			count += maps.Collect(tally.Kinds())[kind]
+			kinds := maps.Collect(tally.Kinds())
+			count += kinds[kind] + kinds["Full"+kind]
 		}
 	}
 	return count

@@ -3,8 +3,6 @@ package sim
 import (
 	"strings"
 	"testing"
-
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 )
 
 // Rule S10: a recovery with no proof, under a store that has restarted, also hears the followers.
@@ -161,13 +159,136 @@ func TestS10AFollowerThatHasVouchedIsNotWaitedFor(t *testing.T) {
 	`)
 }
 
-// A whole disk shows what its member acknowledged, and not that the config is the last.
+// neverOld requires that no read misses the last write for 10 s.
+var neverOld = strings.Repeat(`
+	advance 250ms
+	get a k                  => !old !absent
+	get c k                  => !old !absent
+`, 40)
+
+// A whole disk shows what its member acknowledged, and not that the config is the last. Nor does a member that has run on.
+func TestS10AnEvictedMemberWaitsForTheOneThatTookItsPlace(t *testing.T) {
+	groups := map[string]*strings.Replacer{
+		"four nodes":  strings.NewReplacer("SIZE", "4", "BACK", "a b", "NEXT", "a,b,f1", "LATE", "f1"),
+		"three nodes": strings.NewReplacer("SIZE", "3", "BACK", "a", "NEXT", "a,b", "LATE", "b"),
+	}
+	for group, names := range groups {
+		for _, fault := range []string{"kill", "isolate"} {
+			for when, write := range map[string]string{
+				"after the swap":  "within 6s members=NEXT \n put k=new => confirmed",
+				"before the swap": "store parks \n put k=new => pending \n store up \n within 6s members=NEXT \n advance 30ms \n answer k=new => confirmed",
+			} {
+				t.Run(group+"/"+fault+"/"+when, func(t *testing.T) {
+					tell(t, names.Replace(`
+						cluster nodes=SIZE
+						put k=old                => confirmed
+						backup BACK
+						`+fault+` c
+						`+write+`
+						crash BACK LATE
+						rollback-silently BACK
+						restart-store 1
+						mend
+						start BACK c
+						advance 6s
+						during 24s a,c.serving=no
+						start LATE
+					`+neverOld+"log LATE => k=new"))
+				})
+			}
+		}
+	}
+}
+
 func TestAKilledMemberWaitsForTheOneThatTookItsPlace(t *testing.T) {
-	setUp := "cluster nodes=4" + rollbackPastAnArrival
-	bug := knownbug.Always(t, "rollback-past-a-killed-member", "epoch 2")
-	tell(t, setUp)
-	playSeeds(bug, setUp+`
+	tell(t, "cluster nodes=4"+rollbackPastAnArrival+`
 		start a b c
 		during 30s a,b,c.serving=no
+	`)
+}
+
+// They are still the listed runs, and every member answers them.
+func TestS10ResumedMembersWaitForTheOneThatJoinedThem(t *testing.T) {
+	tell(t, `
+		cluster nodes=4
+		put k=old                => confirmed
+		backup a b
+		kill c
+		within 3s members=a,b,f1
+		put k=new                => confirmed
+		crash f1
+		restart-store 1
+		rewind a b
+		was-away a b
+		start c
+		during 30s a,b,c.serving=no
+	`)
+}
+
+// The listed runs have vouched, so the store holds every swap of theirs, whatever becomes of their disks.
+func TestS10AnOldRestartOfTheStoreMakesNoRecoveryWait(t *testing.T) {
+	tell(t, `
+		cluster
+		crash f2
+		restart-store
+		advance 2s
+		put k=v                  => confirmed
+		crash a b c f1
+		start a b c f1
+		within 5s writable=yes generation=0
+		get primary k 0s         => v
+	`)
+}
+
+func TestS10AMemberThatRebootsWithTheStoreIsReplacedInTime(t *testing.T) {
+	for _, member := range []string{"a", "c"} {
+		for _, group := range []string{"nodes=3", "nodes=5", "nodes=6 \n crash f3"} {
+			for _, then := range []string{"", "start " + member} {
+				t.Run(member+"/"+group+"/"+then, func(t *testing.T) {
+					tell(t, "cluster "+group+`
+						load 5ms
+						advance 1s
+						crash `+member+`
+						restart-store
+						`+then+`
+						advance 8s
+						expect gap<6s writable=yes
+					`)
+				})
+			}
+		}
+	}
+}
+
+// Of two members, c took over with a follower as its witness, and only that one goes back with the store.
+func TestS10ARestoredFollowerDoesNotSpeakForASilentMember(t *testing.T) {
+	tell(t, `
+		cluster nodes=3
+		isolate a
+		within 6s epoch=2 size=2 writable=yes
+		expect primary=b
+		backup a
+		kill b
+		mend
+		within 10s members=a,c
+		put k=new                => confirmed
+		crash a c
+		rollback-silently a
+		restart-store 2
+		start a b
+		during 30s a,b.serving=no
+		expect b.problem~snapshots
+	`)
+}
+
+func TestS10AKilledFollowerStillSpeaksForASilentMember(t *testing.T) {
+	tell(t, `
+		cluster
+		restart-store
+		advance 1s
+		crash a
+		restart f1 f2
+		restart-store
+		within 3s writable=yes
 	`)
 }

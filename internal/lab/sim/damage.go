@@ -46,7 +46,13 @@ func (n *node) rewind() {
 }
 
 // wasAway is a hypervisor's word that the machine was loaded from a saved state.
-func (n *node) wasAway() { n.process.input(n.process.core.WasAway) }
+func (n *node) wasAway() {
+	p := n.process
+	p.input(func() {
+		n.signs.lastAt = n.cluster.now
+		p.core.WasAway()
+	})
+}
 
 // truncate loses any number of entries from the end of each log.
 func (n *node) truncate() {

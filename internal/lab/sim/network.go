@@ -198,9 +198,9 @@ func (l *link) filter(frame []byte) []byte {
 	return kept.Take()
 }
 
-// kindOf names a message. A proof has one name in every version.
+// kindOf names a message. It has one name in every version and at every level.
 func kindOf(m wire.Message) string {
-	return strings.TrimPrefix(reflect.TypeOf(m).Elem().Name(), "Dated")
+	return strings.TrimPrefix(strings.TrimPrefix(reflect.TypeOf(m).Elem().Name(), "Dated"), "Full")
 }
 
 func (w *network) post(l *link, which wire.Lane, frame []byte) {

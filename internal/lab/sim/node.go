@@ -23,6 +23,7 @@ type node struct {
 	stopped    []*clock          // Those of its runs that were ever frozen.
 	backedUpAt shard.Instant     // By the clock of the process that ran then.
 	wallSkew   time.Duration
+	signs      signs
 	storeCut   bool // It cannot reach the control store.
 	oldWire    bool // It speaks only the oldest version.
 	storeDeaf  bool // The store hears it, and it gets no answer.
@@ -45,6 +46,7 @@ func newNode(c *cluster, place placement.Node) *node {
 }
 
 func (n *node) wall() shard.WallTime {
+	n.noteSigns()
 	return firstWall + shard.WallTime((time.Duration(n.cluster.now) + n.wallSkew).Milliseconds())
 }
 
@@ -61,7 +63,7 @@ func (n *node) start() {
 func (n *node) run(boot shard.BootID, own clock) {
 	c := n.cluster
 	c.logf("%s starts as boot %d", n.ID, boot)
-	p := &process{node: n, cluster: c, oldIndexed: map[shard.ID]int{}, clock: own}
+	p := &process{node: n, cluster: c, oldIndexed: map[shard.ID]int{}, clock: own, startedAt: c.now}
 	p.published, p.fences = make([]published, len(c.truths)), make([]fence, len(c.truths))
 	n.process, n.dark = p, false
 	p.core = core.New(core.Options{
@@ -107,9 +109,7 @@ func (n *node) cutPower(torn bool) {
 }
 
 func (n *node) end() {
-	if !n.process.core.Sure() {
-		n.disk.noted = nil
-	}
+	n.process.dropDoubtfulNote()
 	n.process, n.disk.syncing, n.disk.syncAgain = nil, false, false
 	n.disk.forgetState()
 	n.cluster.network.discardUnread(n)
@@ -138,7 +138,9 @@ func (n *node) resume() {
 	if p := n.process; p != nil && p.paused {
 		n.cluster.logf("%s resumes", n.ID)
 		p.paused = false
-		p.clock.restart(n.cluster)
+		if p.clock.restart(n.cluster) {
+			n.signs.lastAt = n.cluster.now
+		}
 		// Timers may fire before the sockets are read.
 		if n.cluster.chance(0.5) {
 			p.core.Begin(p.now(), n.wall())

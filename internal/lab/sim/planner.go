@@ -58,6 +58,9 @@ func (p *process) take(layout *placement.Layout) {
 		p.cluster.logf("%s takes layout %d", n.ID, layout.Version)
 		p.retireLayout()
 		n.layout = layout
+		for _, t := range p.cluster.truths {
+			t.noteLayout(layout)
+		}
 		p.core.SetLayout(layout)
 	}
 }

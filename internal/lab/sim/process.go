@@ -27,6 +27,8 @@ type process struct {
 	core    *core.Core
 	clock   clock
 
+	startedAt moment
+
 	inbox   inbox
 	stepAt  moment // Of the step that is scheduled, or zero.
 	runsAt  moment // No step comes before it.

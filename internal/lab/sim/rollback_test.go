@@ -405,7 +405,7 @@ func TestS10ANodeThatHasVouchedIgnoresALateWin(t *testing.T) {
 		proposer, vouched := c.byID[won.Primary().Node], false
 		s.lastWords, s.parking = 0, true
 		misled := c.await(5*time.Second, time.Millisecond, func() bool {
-			vouched = !s.sound() && slices.Contains(s.vouchers, proposer.ID)
+			vouched = !s.sound() && slices.Contains(s.vouchers.Nodes, proposer.ID)
 			return vouched && proposer.status(0).Config.Epoch == won.Epoch
 		})
 		if misled || c.err != nil {

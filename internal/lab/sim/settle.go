@@ -95,7 +95,7 @@ func (c *cluster) startAwaited(id shard.ID) bool {
 	case says(syncset.Unheard) && !c.provesWhole(id), says(syncset.Absent) && !c.provesWhole(id):
 		awaited = c.shuffledMembers(c.store.config(id))
 	case says(syncset.NoThirdDisk) && c.lacksThirdHost(id, func(n *node) bool { return n.process == nil }),
-		says(syncset.Uncorroborated) && !c.provesWhole(id):
+		says(syncset.Uncorroborated) && c.mayHaveGoneBackWithStore(id):
 		awaited = c.holders(id)
 	}
 	i := slices.IndexFunc(awaited, func(n *node) bool { return n.process == nil })
@@ -103,14 +103,6 @@ func (c *cluster) startAwaited(id shard.ID) bool {
 		awaited[i].start()
 	}
 	return i >= 0
-}
-
-// provesWhole reports that a running member's note vouches for its disk.
-func (c *cluster) provesWhole(id shard.ID) bool {
-	return slices.ContainsFunc(c.store.config(id).Members, func(m shard.Member) bool {
-		n := c.byID[m.Node]
-		return n.process != nil && n.process.Whole(m.Boot) && n.process.core.Sure() && slices.Contains(c.survivors(id), n)
-	})
 }
 
 // flaw says what is not yet as it should be in a healthy cluster, or returns "".

@@ -23,7 +23,7 @@ type fitness struct {
 func (t *truth) checkSpread(primary *node) {
 	c, layout, config := t.cluster, primary.layout, primary.process.core.Config(t.id)
 	afar := func(id shard.NodeID) bool { return c.byID[id].Region != primary.Region }
-	if spansRegions(layout, t.id) && !slices.ContainsFunc(shard.Nodes(config.Members), afar) {
+	if t.spansRegions(layout) && !slices.ContainsFunc(shard.Nodes(config.Members), afar) {
 		c.failf("S12: %s committed to shard %d within one region%s", primary.ID, t.id, c.describe(t.id))
 	}
 	hosts := layout.Hosts(shard.Nodes(config.Members))
@@ -52,20 +52,9 @@ func (t *truth) checkSpread(primary *node) {
 // checkThirdDisk checks rule S12 when a primary has answered a write. Each member holds all that has committed.
 func (t *truth) checkThirdDisk(primary *node) {
 	members := shard.Nodes(primary.process.core.Config(t.id).Members)
-	if primary.layout.Hosts(members) < shard.FullSet && hasFourHosts(primary.layout, t.id) {
+	if primary.layout.Hosts(members) < shard.FullSet && t.hasFourHosts(primary.layout) {
 		t.cluster.failf("S12: %s confirmed a write to shard %d on two disks%s", primary.ID, t.id, t.cluster.describe(t.id))
 	}
-}
-
-// spansRegions reports that a shard has copies in two regions, and that no operator has given one up.
-func spansRegions(l *placement.Layout, id shard.ID) bool {
-	regions := make(map[shard.Region]bool)
-	for _, n := range l.Holders(id) {
-		if _, moves := l.Transfers[n]; !moves && !l.Filling(id, n) && (l.States[n] == "" || l.States[n] == placement.Dead) {
-			regions[l.RegionOf(n)] = true
-		}
-	}
-	return needed(l.Homes[id].Held.Regions, len(regions) > 1) && !l.LocalSync && !l.Policy.OneRegion
 }
 
 func (t *truth) fit(n *node) bool {
@@ -140,7 +129,7 @@ func (c *cluster) relayout(change func(*placement.Layout)) {
 func (c *cluster) leavesOneRegion(lost func(*node) bool) bool {
 	return slices.ContainsFunc(c.truths, func(t *truth) bool {
 		left := slices.DeleteFunc(c.holders(t.id), lost)
-		return spansRegions(c.layout, t.id) && !slices.ContainsFunc(left, func(n *node) bool { return n.Region != left[0].Region })
+		return t.spansRegions(c.layout) && !slices.ContainsFunc(left, func(n *node) bool { return n.Region != left[0].Region })
 	})
 }
 
@@ -150,22 +139,5 @@ func (c *cluster) lacksThirdHost(id shard.ID, lost func(*node) bool) bool {
 	for _, n := range slices.DeleteFunc(c.holders(id), lost) {
 		left = append(left, n.ID)
 	}
-	return hasFourHosts(c.layout, id) && c.layout.Hosts(left) < shard.FullSet
-}
-
-// hasFourHosts leaves out the nodes whose copies are being built, and those that an operator has given up.
-func hasFourHosts(l *placement.Layout, id shard.ID) bool {
-	hosts := make(map[string]bool)
-	for _, n := range l.Keepers(id) {
-		if !l.Arriving(id, n) && !l.Filling(id, n) && l.States[n] != placement.Removing {
-			hosts[l.HostOf(n)] = true
-		}
-	}
-	return needed(l.Homes[id].Held.Disks, len(hosts) > shard.FullSet)
-}
-
-// needed takes the layout's word, since that is all that a primary has. Whether the planner's word
-// is right is checked in package placement, against a model of which disks hold data.
-func needed(held placement.Need, counted bool) bool {
-	return held == placement.Still || counted && held != placement.NotYet
+	return c.truths[id].hasFourHosts(c.layout) && c.layout.Hosts(left) < shard.FullSet
 }

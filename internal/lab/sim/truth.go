@@ -19,6 +19,7 @@ type truth struct {
 	logged   map[shard.RequestID]shard.Position // In head's history.
 	authors  map[shard.Point]shard.Member       // Who first wrote each entry.
 	fitness  map[*node]fitness
+	holdings
 }
 
 // era is one generation's history.
@@ -37,7 +38,7 @@ func newTruth(c *cluster, id shard.ID) *truth {
 	return &truth{
 		cluster: c, id: id, head: empty, eras: map[shard.Generation]*era{0: {images: []*image{empty}}},
 		logged: make(map[shard.RequestID]shard.Position), authors: make(map[shard.Point]shard.Member),
-		fitness: make(map[*node]fitness),
+		fitness: make(map[*node]fitness), holdings: newHoldings(c.layout.Holders(id)),
 	}
 }
 

@@ -24,7 +24,8 @@ type memory struct {
 	restarts   restart
 	inQuestion restart
 	voided     []shard.Config // Forgotten before they took effect, and then replaced.
-	vouchers   []shard.NodeID
+	vouchers   shard.Vouches
+	visitors   []shard.Member // The runs that have reached it since its restart, with no cause for doubt.
 	// lastWords is the chance that the store restarts just after a swap, whose reply then comes late.
 	lastWords float64
 	// takesNoOffer makes a rebuild keep its first layout.
@@ -60,7 +61,7 @@ func (s *store) sabotage() {
 func (s *store) restart(forgets func(history []shard.Config) int) {
 	c := s.cluster
 	s.restarts++
-	s.inQuestion, s.vouchers = s.restarts, nil
+	s.inQuestion, s.vouchers, s.visitors = s.restarts, shard.Vouches{}, nil
 	for id, history := range s.history {
 		old := history[max(0, len(history)-1-forgets(history))]
 		if old.Epoch >= s.floor && old.Epoch < s.held(shard.ID(id)).Epoch {
@@ -130,11 +131,21 @@ func (p *process) visit() {
 		p.heard = s.inQuestion
 		p.core.StoreRestarted(shard.Restart(fmt.Sprint(p.heard)))
 	}
+	var stored []shard.Config
 	for _, id := range n.layout.ShardsOf(n.ID) {
 		p.vet(id)
+		stored = append(stored, s.held(id))
 	}
-	if !s.lost && p.Intact() && !slices.Contains(s.vouchers, n.ID) {
-		s.vouchers = append(s.vouchers, n.ID)
+	if !s.lost && p.Intact() && !slices.Contains(s.vouchers.Nodes, n.ID) {
+		s.vouchers.Nodes = append(s.vouchers.Nodes, n.ID)
+	}
+	if self := p.core.Self(); p.Intact() && !p.mayDoubt() && !slices.Contains(s.visitors, self) {
+		s.visitors = append(s.visitors, self)
+	}
+	for _, boot := range p.core.Runs(stored) {
+		if run := (shard.Member{Node: n.ID, Boot: boot}); !s.lost && !slices.Contains(s.vouchers.Runs, run) {
+			s.vouchers.Runs = append(s.vouchers.Runs, run)
+		}
 	}
 }
 

@@ -19,10 +19,10 @@ func (c *Core) Seats() map[shard.ID]shard.Seats {
 		fresh := c.host.Now.Sub(u.copy.Proven()) <= shard.MaxAge && u.copy.Date().Anchor > c.bootedAt
 		seats := c.seatsOf(u)
 		if fresh && (!listed || own == c.host.Self) && proven {
-			seats.Proven = max(seats.Proven, config.Epoch)
+			seats.Proven, seats.ProvenBy = max(seats.Proven, config.Epoch), c.host.Self.Boot
 		}
 		c.seats[u.copy.ID] = seats
-		c.seatsSettled = c.seatsSettled && config.Epoch != 0 && seats.Proven >= config.Epoch && !seats.Refilled
+		c.seatsSettled = c.seatsSettled && config.Epoch != 0 && seats.Proven >= config.Epoch && seats.ProvenBy == c.host.Self.Boot && !seats.Refilled
 	}
 	return maps.Clone(c.seats)
 }
@@ -54,9 +54,9 @@ func (c *Core) past(u *unit) *wire.Past {
 	if u.copy.Config().Epoch >= c.host.Floor {
 		return nil
 	}
-	past := &wire.Past{Seats: c.seatsOf(u), Intent: c.host.Witness.Intent(u.copy.ID)}
+	past := &wire.Past{Seats: c.seatsOf(u), Intent: c.host.Witness.Intent(u.copy.ID), Broken: !u.set.Unbroken()}
 	for _, seat := range past.Seats.Last {
-		if seat.Node == c.host.Self.Node && c.host.Witness.Whole(seat.Boot) {
+		if seat.Node == c.host.Self.Node && c.host.Witness.Whole(seat.Boot) && u.set.Sure() {
 			past.Unbroken = seat.Boot
 		}
 	}

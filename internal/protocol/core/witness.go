@@ -1,6 +1,10 @@
 package core
 
-import "github.com/cascade-kv/cascade/internal/shard"
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
 
 // IntentSaved reports that the last Witness.SaveIntent of a shard, or an earlier one, is durable.
 func (c *Core) IntentSaved(id shard.ID) {
@@ -58,15 +62,30 @@ func (c *Core) StoreRestarted(restart shard.Restart) {
 
 // Vouched reports whether a shard's swap may go to a store that has restarted, given the
 // nodes that have vouched for it since (S10). Ask again with each repeat of the swap.
-func (c *Core) Vouched(id shard.ID, vouchers []shard.NodeID) bool {
+func (c *Core) Vouched(id shard.ID, vouches shard.Vouches) bool {
 	u := c.woken(id)
-	return u != nil && u.set.Vouched(vouchers)
+	return u != nil && u.set.Vouched(vouches)
 }
 
-// AwaitedFollowers returns the nodes besides its members whose vouching a shard's last call of Vouched has missed.
-func (c *Core) AwaitedFollowers(id shard.ID) []shard.NodeID {
+// Corroborators returns the nodes besides its members whose vouching a shard's last call of Vouched has missed.
+func (c *Core) Corroborators(id shard.ID) []shard.NodeID {
 	if u := c.unit(id); u != nil {
-		return u.set.AwaitedFollowers()
+		return u.set.Corroborators()
 	}
 	return nil
+}
+
+// Runs returns those of this node for which it can vouch: the present one, and each that
+// these configs list and whose disk is proved whole.
+func (c *Core) Runs(configs []shard.Config) []shard.BootID {
+	if !c.Sure() {
+		return nil
+	}
+	runs := []shard.BootID{c.host.Self.Boot}
+	for _, config := range configs {
+		if m, listed := config.Listed(c.host.Self.Node); listed && !slices.Contains(runs, m.Boot) && c.host.Witness.Whole(m.Boot) {
+			runs = append(runs, m.Boot)
+		}
+	}
+	return runs
 }

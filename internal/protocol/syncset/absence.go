@@ -38,10 +38,11 @@ func (s *Set) unsureOf(boot shard.BootID) bool {
 // unsure reports that this member may not lead, or change the sync set.
 func (s *Set) unsure() bool { return s.unsureOf(s.host.Self.Boot) && s.copy.IsMember() }
 
-// Sure reports that no absence leaves the copy in doubt. A follower's counts too, since it may have forgotten that it joined.
+// Sure reports that the copy has had a proof since its last absence. The members' logs do not show that their
+// config is the last. A follower's copy counts too, since it may have forgotten that it joined.
 func (s *Set) Sure() bool {
-	for boot := range s.host.AwayAt {
-		if s.unsureOf(boot) {
+	for _, at := range s.host.AwayAt {
+		if at > s.copy.Anchor() {
 			return false
 		}
 	}
@@ -106,8 +107,9 @@ func (s *Set) lacksPartOf(last shard.Point) bool {
 }
 
 // ResignIfUnsure comes before a rebuild of the control store, which takes a member that has not restarted for a whole one.
+// A follower resigns too, since it may have forgotten that it joined.
 func (s *Set) ResignIfUnsure() {
-	if s.unsure() {
+	if s.host.AwayAt[s.host.Self.Boot] > s.copy.Anchor() {
 		s.host.Reboot()
 	}
 }

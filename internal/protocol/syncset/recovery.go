@@ -91,6 +91,7 @@ func (p *primary) resignsOver(committed shard.Point) bool {
 func (s *Set) onReport(from *peer.Peer, m *wire.Report) {
 	s.onAbsenceReport(from, m)
 	s.onLegacyReport(from, m)
+	s.onTailReport(from, m)
 	if s.recovery != nil && m.Epoch == s.copy.Config().Epoch {
 		if _, member := s.copy.Config().Listed(from.ID); member && s.recovery.reports[from.ID].at == 0 {
 			s.cohort.lead.compare(from.ID, m.Last, s.host.Self.Node, s.copy.Last())
@@ -271,12 +272,12 @@ func (s *Set) obstacle() string {
 // Its disk has then gone back, and says nothing of how far the commits went.
 func (s *Set) fallsShort(last shard.Point) bool {
 	lacks := func(committed shard.Point) bool { return s.beyond(committed, last) }
-	for _, r := range s.recovery.reports {
-		if lacks(r.Committed) {
+	for _, node := range s.informants() {
+		if lacks(s.reportOf(node).Committed) {
 			return true
 		}
 	}
-	return lacks(s.copy.Committed()) || s.recovery.watermark != nil && lacks(*s.recovery.watermark)
+	return lacks(s.copy.Committed()) || s.recovery != nil && s.recovery.watermark != nil && lacks(*s.recovery.watermark)
 }
 
 // beyond reports that a log which ends at last cannot hold a committed entry. The origin

@@ -49,6 +49,8 @@ type Set struct {
 	testimonies testimonies // S10 and S13.
 	declaration declaration
 	list        witnessList
+	provenBy    shard.BootID
+	openedAt    shard.Instant
 
 	vouchedAt  shard.Instant // Since then it has neither acknowledged nor led (S11).
 	adoptedAt  shard.Instant
@@ -58,9 +60,9 @@ type Set struct {
 	cause      string // Why this node last proposed itself.
 }
 
-// New returns the sync-set side of a copy.
-func (n *Node) New(c *replica.Copy) *Set {
-	s := &Set{node: n, host: n.host, copy: c, vouchedAt: n.host.Now, turn: turn{wholeAt: n.host.Now}}
+// New returns the sync-set side of a copy. provenBy is that of its shard.Seats.
+func (n *Node) New(c *replica.Copy, provenBy shard.BootID) *Set {
+	s := &Set{node: n, host: n.host, copy: c, provenBy: provenBy, openedAt: n.host.Now, vouchedAt: n.host.Now, turn: turn{wholeAt: n.host.Now}}
 	s.loadIntent()
 	s.joinCohort()
 	return s
@@ -220,6 +222,8 @@ func (s *Set) Handle(from *peer.Peer, m wire.Message) bool {
 		s.onClaim(from, m)
 	case *wire.Deposition:
 		s.onDeposition(from, m)
+	case *wire.FullDeposition:
+		s.onDeposition(from, &m.Deposition)
 	default:
 		return false
 	}
@@ -292,9 +296,7 @@ func (s *Set) Describe(status *wire.CopyStatus) {
 			status.Problem = s.hindrance()
 		}
 	case s.recovery != nil:
-		if status.Problem = s.recovery.obstacle; status.Problem == "" && s.AwaitedFollowers() != nil {
-			status.Problem = Uncorroborated
-		}
+		status.Problem = s.recovery.obstacle
 	}
 	switch held := !status.Writable && s.unwitnessed(); {
 	case held && s.rewound():
@@ -303,6 +305,11 @@ func (s *Set) Describe(status *wire.CopyStatus) {
 		status.Problem = Absent
 	case held:
 		status.Problem = Unwitnessed
+	case status.Writable || s.recovery != nil && status.Problem != "" || s.host.Now.Sub(s.declaration.since) <= recoveryGrace:
+	case s.Corroborators() != nil:
+		status.Problem = Uncorroborated
+	case s.declaration.vouching.doubtsPrimary && slices.ContainsFunc(s.informants(), s.outrunBy):
+		status.Problem = Outrun
 	}
 }
 

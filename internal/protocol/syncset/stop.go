@@ -5,7 +5,7 @@ import "github.com/cascade-kv/cascade/internal/shard"
 // Stop returns what a member records once its run has ended in order, and false for any other copy.
 func (s *Set) Stop() (shard.Stop, bool) {
 	stop := shard.Stop{Boot: s.host.Self.Boot, Last: s.copy.Last(), Epoch: s.copy.Config().Epoch, Restart: s.host.StoreRestart}
-	return stop, s.copy.IsMember() && !s.copy.Frozen() && !s.unsure() && s.host.Err == nil
+	return stop, s.copy.IsMember() && !s.copy.Frozen() && s.Sure() && s.host.Err == nil
 }
 
 // provesWhole reports that this disk holds all that the listed run acknowledged, even if some disks were restored

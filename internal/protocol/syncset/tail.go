@@ -8,16 +8,42 @@ import (
 )
 
 // A follower whose log goes further than every member's was a joiner. Its last entries were confirmed if its
-// swap landed and has been forgotten, and nobody can tell whether it did. So a recovery keeps them (S10).
+// swap landed and has been forgotten, and nobody can tell whether it did. So a successor keeps them (S10).
 
-// Outrun is the problem of a restarted member until it has those entries.
-const Outrun = "it restarted, and is fetching writes that only a follower has; " +
+// Outrun is the problem of a member until it has those entries.
+const Outrun = "it is fetching writes that only another node has; " +
 	"if this lasts, `cascade recover` --members-stopped --accept-loss goes on from the longest log"
 
-// outrunBy reports that a follower's log may hold a commit which this restarted member lacks.
+// mayOutrun reports that a node may hold commits which this member never acknowledged. Only a primary's
+// own swap commits entries of the epoch before, and then only its disk need show that.
+func (s *Set) mayOutrun(node shard.NodeID) bool {
+	config, v := s.copy.Config(), &s.declaration.vouching
+	if _, member := config.Listed(node); s.recovery != nil && !s.provesWhole() {
+		return !member && s.host.StoreRestart != "" // It leaves the shard to a member that is ahead (S9).
+	}
+	return v.epoch == config.Epoch && v.doubtsPrimary && node != config.Primary().Node
+}
+
+// outrunBy reports that a node's log may hold a commit which this member lacks.
 func (s *Set) outrunBy(node shard.NodeID) bool {
-	_, member := s.copy.Config().Listed(node)
-	return !member && s.host.StoreRestart != "" && s.lacksPartOf(s.recovery.reports[node].Last) && !s.provesWhole()
+	r := s.reportOf(node)
+	return r.at != 0 && s.lacksPartOf(r.Last) && s.mayOutrun(node)
+}
+
+func (s *Set) reportOf(node shard.NodeID) report {
+	if s.recovery != nil {
+		return s.recovery.reports[node]
+	}
+	return s.declaration.vouching.reports[node]
+}
+
+func (s *Set) onTailReport(from *peer.Peer, m *wire.Report) {
+	if v := &s.declaration.vouching; v.doubtsPrimary && m.Epoch == v.epoch {
+		if v.reports == nil {
+			v.reports = make(map[shard.NodeID]report)
+		}
+		v.reports[from.ID] = report{Report: *m, from: from.Member(), at: s.host.Now}
+	}
 }
 
 func (s *Set) askForTails() {
@@ -51,7 +77,7 @@ func (s *Set) sendTail(to *peer.Peer, m *wire.Append) {
 // takeTail treats entries as if their primary's own append had arrived before the restart. The log's rank only rises.
 func (s *Set) takeTail(from *peer.Peer, m *wire.Append) {
 	c, end := s.copy, m.Entries[len(m.Entries)-1].Point
-	if s.recovery == nil || c.Frozen() || s.outdated() || s.Joining() || !s.outrunBy(from.ID) {
+	if s.primary != nil || c.Frozen() || s.outdated() || s.Joining() || !s.outrunBy(from.ID) {
 		return
 	}
 	if end.Epoch > c.Config().Epoch || !end.Outranks(c.Last()) {

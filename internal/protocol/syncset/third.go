@@ -16,7 +16,7 @@ const (
 
 // NoThirdDisk is the problem of a primary that has two sound members, on a shard with four hosts or more.
 const NoThirdDisk = "a write needs three disks, and no third host answers with a current copy, room and a working disk; " +
-	"start or repair one of its nodes, or `cascade remove` those that are gone for good"
+	"start or repair one of its nodes, or `cascade remove` those that are gone for good until three hosts are left"
 
 // concede returns what to give up if no third disk can be had, and three members last worked at a time.
 func (s *Set) concede(since shard.Instant) concession {

@@ -96,7 +96,11 @@ func (s *Set) testify(to asker) bool {
 		answer.Intent, answer.Withdrawn = shard.Intent{}, nil
 	}
 	answer.Revised = s.testimonies.claims.latest[shard.Member{Node: to.peer.ID, Boot: to.boot}].Revised
-	to.peer.Send(wire.Control, s.copy.ID, &answer)
+	if s.host.Level >= shard.Level4 {
+		to.peer.Send(wire.Control, s.copy.ID, &wire.FullDeposition{Deposition: answer})
+	} else {
+		to.peer.Send(wire.Control, s.copy.ID, &answer)
+	}
 	return true
 }
 
@@ -113,7 +117,7 @@ func (s *Set) ownTestimony() wire.Deposition {
 	if d := &s.declaration; d.sent != 0 && d.sent == s.copy.Config().Epoch {
 		own.Swapping, own.Restart = true, d.restart
 	}
-	return wire.Deposition{Testimony: own, Revised: s.declaration.revised, Withdrawn: s.testimonies.claims.withdrawn(own.Intent)}
+	return wire.Deposition{Testimony: own, Revised: s.declaration.revised, Withdrawn: s.testimonies.claims.withdrawn(own.Intent), Broken: !s.Unbroken()}
 }
 
 // IntentSaved follows Witness.SaveIntent.

@@ -19,12 +19,12 @@ var errNotIntact = errors.New("the folder may have lost what this node would vou
 // vouching is a node's part in rule S10: a store that has restarted may have gone
 // back, and takes a shard's swap only once enough of its nodes have found that it did not.
 type vouching struct {
-	mu       sync.Mutex
-	restart  control.Restart // It changes only within a step.
-	heardAt  time.Time
-	vouchers []shard.NodeID // For that restart, as last read.
-	waived   []shard.ID     // By an operator, likewise.
-	heldAt   time.Time      // When a swap was last held back after the grace.
+	mu      sync.Mutex
+	restart control.Restart // It changes only within a step.
+	heardAt time.Time
+	vouches shard.Vouches // For that restart, as last read.
+	waived  []shard.ID    // By an operator, likewise.
+	heldAt  time.Time     // When a swap was last held back after the grace.
 }
 
 func (v *vouching) last() control.Restart {
@@ -44,14 +44,14 @@ func (v *vouching) hear(c *core.Core, restart control.Restart) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if restart != v.restart {
-		v.restart, v.heardAt, v.vouchers, v.waived = restart, time.Now(), nil, nil
+		v.restart, v.heardAt, v.vouches, v.waived = restart, time.Now(), shard.Vouches{}, nil
 		c.StoreRestarted(shard.Restart(restart))
 	}
 }
 
 // vouchForStore compares the store with what the node has seen, after each restart.
 func (n *node) vouchForStore(ctx context.Context) {
-	vouched := control.NoRestart
+	vouched, stopNaming := control.NoRestart, func() {}
 	n.store.WatchRestarts(ctx, func(restart control.Restart) error {
 		n.engine.step(func(c *core.Core) { n.vouching.hear(c, restart) })
 		if !restart.InQuestion() || restart == vouched {
@@ -69,6 +69,10 @@ func (n *node) vouchForStore(ctx context.Context) {
 		if err := n.checkLastRun(ctx); err != nil {
 			return err
 		}
+		named, err := n.nameRuns(ctx, restart, stored, nil)
+		if err != nil {
+			return err
+		}
 		if !intact || !n.reliable() {
 			return errNotIntact
 		}
@@ -76,10 +80,34 @@ func (n *node) vouchForStore(ctx context.Context) {
 			return err
 		}
 		vouched = restart
+		stopNaming()
+		naming, cancel := context.WithCancel(ctx)
+		stopNaming = cancel
+		n.tasks.Go(func() { n.keepNamingRuns(naming, restart, stored, named) })
 		// This spares the next failover a trip to the store.
 		n.tasks.Go(func() { _ = clock.Sleep(ctx, control.VouchGrace) == nil && n.readVouchers(ctx, restart, stored) == nil })
 		return nil
 	})
+}
+
+// nameRuns tells the store for which of its runs the node speaks, unless those are the named ones. It returns those that now are.
+func (n *node) nameRuns(ctx context.Context, restart control.Restart, stored []shard.Config, named []shard.BootID) ([]shard.BootID, error) {
+	var runs []shard.BootID
+	n.engine.step(func(c *core.Core) { runs = c.Runs(stored) })
+	if runs == nil || slices.Equal(runs, named) {
+		return named, nil
+	}
+	if err := n.store.NameRuns(ctx, restart, n.ID, runs); err != nil {
+		return named, err
+	}
+	return runs, nil
+}
+
+// keepNamingRuns follows a process that draws a new boot, or that was unsure of an absence when it vouched.
+func (n *node) keepNamingRuns(ctx context.Context, restart control.Restart, stored []shard.Config, named []shard.BootID) {
+	for clock.Sleep(ctx, control.VouchGrace) == nil {
+		named, _ = n.nameRuns(ctx, restart, stored, named) // The next turn repeats a failure.
+	}
 }
 
 // readVouchers finds out which members of these configs have vouched, and which of the followers that their swaps wait for.
@@ -87,19 +115,23 @@ func (n *node) readVouchers(ctx context.Context, restart control.Restart, config
 	nodes := map[shard.NodeID]bool{}
 	n.engine.step(func(c *core.Core) {
 		for _, config := range configs {
-			for _, node := range slices.Concat(shard.Nodes(config.Members), c.AwaitedFollowers(config.Shard)) {
+			for _, node := range slices.Concat(shard.Nodes(config.Members), c.Corroborators(config.Shard)) {
 				nodes[node] = true
 			}
 		}
 	})
 	found, err := n.store.Vouchers(ctx, restart, slices.Sorted(maps.Keys(nodes)))
+	if err != nil {
+		return err
+	}
 	v := &n.vouching
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if restart == v.restart {
-		v.vouchers = slices.Compact(slices.Sorted(slices.Values(append(found, v.vouchers...))))
+		v.vouches.Nodes = slices.Compact(slices.Sorted(slices.Values(append(found.Nodes, v.vouches.Nodes...))))
+		v.vouches.Runs = append(slices.DeleteFunc(v.vouches.Runs, func(m shard.Member) bool { return nodes[m.Node] }), found.Runs...)
 	}
-	return err
+	return nil
 }
 
 // readWaivers finds out for which shards an operator has accepted a loss. It spares an ordinary failover the call.
@@ -159,7 +191,7 @@ func (n *node) sift(batch []shard.Config) (restart control.Restart, allowed []co
 		for _, next := range batch {
 			switch from := c.Config(next.Shard); {
 			case from.Epoch+1 != next.Epoch: // It has been overtaken.
-			case !restart.InQuestion() || slices.Contains(v.waived, next.Shard) || c.Vouched(next.Shard, v.vouchers):
+			case !restart.InQuestion() || slices.Contains(v.waived, next.Shard) || c.Vouched(next.Shard, v.vouches):
 				allowed = append(allowed, control.Swap{From: from, Next: next, Witnesses: c.NextWitnesses(next.Shard)})
 			default:
 				unvouched = append(unvouched, from)

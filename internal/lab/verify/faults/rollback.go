@@ -102,8 +102,8 @@ func (n *nemesis) membersVouched() error {
 	var last control.Restart
 	n.store.WatchRestarts(ctx, func(r control.Restart) error { last = r; found(); return nil })
 	vouchers, err := n.store.Vouchers(n.ctx, last, ids(n.members))
-	if err == nil && (!last.InQuestion() || len(vouchers) < len(n.members)) {
-		err = fmt.Errorf("only %v have", vouchers)
+	if err == nil && (!last.InQuestion() || len(vouchers.Nodes) < len(n.members)) {
+		err = fmt.Errorf("only %v have", vouchers.Nodes)
 	}
 	return err
 }

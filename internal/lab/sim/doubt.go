@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// This is the simulator's own account of which members have cause to doubt their disks (S9, S10, S19).
+// It asks the core nothing, so a doubt with no cause excuses no wait.
+
+// noticedWithin is how long after a stop of its clock a peer may still show that to a node.
+const noticedWithin = 3 * time.Second
+
+// signs is what a machine could have taken for an absence.
+type signs struct {
+	lastAt   moment // Zero if there was none.
+	wallSkew time.Duration
+}
+
+// noteSigns comes with each reading of the wall clock.
+func (n *node) noteSigns() {
+	if n.wallSkew-n.signs.wallSkew > shard.AwayAfter/2 {
+		n.signs.lastAt = n.cluster.now
+	}
+	n.signs.wallSkew = n.wallSkew
+}
+
+// mayDoubt reports that some copy of a process has had no proof since the last sign.
+func (p *process) mayDoubt() bool {
+	at := p.node.signs.lastAt
+	return at > p.startedAt && slices.ContainsFunc(p.published, func(shown published) bool {
+		return shown.held && (shown.proven.Anchor == 0 || p.clock.when(shown.proven.Anchor) < at.add(noticedWithin))
+	})
+}
+
+// whole reports that a member's node runs, and has every reason to know that its disk has not gone back.
+func (c *cluster) whole(id shard.ID, m shard.Member) bool {
+	n := c.byID[m.Node]
+	return n.process != nil && slices.Contains(n.disk.noted, m.Boot) && !n.process.mayDoubt() && slices.Contains(c.survivors(id), n)
+}
+
+// provesWhole reports that some member of a shard is whole.
+func (c *cluster) provesWhole(id shard.ID) bool {
+	return slices.ContainsFunc(c.store.config(id).Members, func(m shard.Member) bool { return c.whole(id, m) })
+}
+
+// mayHaveGoneBackWithStore reports that a member's listed run has not outlived the store's last restart, and that it is not whole.
+func (c *cluster) mayHaveGoneBackWithStore(id shard.ID) bool {
+	return c.store.inQuestion != 0 && slices.ContainsFunc(c.store.config(id).Members, func(m shard.Member) bool {
+		return !c.whole(id, m) && !slices.Contains(c.store.visitors, m)
+	})
+}
+
+// dropDoubtfulNote does what a node does with its note, and checks that it has cause.
+func (p *process) dropDoubtfulNote() {
+	if p.core.Sure() {
+		return
+	}
+	if p.node.disk.noted = nil; !p.mayDoubt() {
+		p.cluster.failf("S19: %s gave up its note, and every copy has had a proof since it was last away", p.node.ID)
+	}
+}
