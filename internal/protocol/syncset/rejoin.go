@@ -2,6 +2,7 @@ package syncset
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -13,6 +14,15 @@ const (
 	freeMoves          = 8
 	maxRejoinDoublings = 9
 )
+
+// rejoins counts a splinter's tries of a step in one config.
+type rejoins int
+
+// retryAfter returns how long it leaves a node alone that has failed to join it. That node
+// serves the main cohort, so a first failure most likely came of the load that made the splinter.
+func (r rejoins) retryAfter() time.Duration {
+	return min(rejoinAfter<<min(max(r-1, 0), maxRejoinDoublings), slowCooldown)
+}
 
 // rejoin is rule S17. It takes a sound splinter one step toward its plan's main cohort, by S5 or S7,
 // and reports whether it has. The way back to the plan waits for a minute of calm, which the
@@ -28,6 +38,7 @@ func (p *primary) rejoin() bool {
 	}
 	for _, step := range p.host.Layout.StepsToward(p.copy.ID, shard.Nodes(p.copy.Config().Members), shard.Nodes(main.members)) {
 		if p.mayRejoinBy(step, main) {
+			p.rejoins++
 			p.takeStep(step)
 			return true
 		}
@@ -37,7 +48,7 @@ func (p *primary) rejoin() bool {
 
 func (p *primary) mayRejoinBy(step placement.Step, main *cohort) bool {
 	to := p.host.Peers.Get(step.Node)
-	if failedAt, failed := p.dismissals[to.ID]; failed && p.host.Now.Sub(failedAt) < slowCooldown {
+	if failedAt, failed := p.dismissals[to.ID]; failed && p.host.Now.Sub(failedAt) < p.rejoins.retryAfter() {
 		return false
 	}
 	if o := p.find(to.Member()); o != nil && o.space != wire.Ample {

@@ -21,10 +21,11 @@ type Set struct {
 	host *replica.Host
 	copy *replica.Copy
 
-	cohort *cohort
-	moves  moves
-	chores chores
-	closed bool
+	cohort  *cohort
+	moves   moves
+	rejoins rejoins
+	chores  chores
+	closed  bool
 
 	primary   *primary      // Set while this node leads.
 	leader    leader        // The primary whose entries it accepts otherwise.
@@ -71,7 +72,7 @@ func (n *Node) New(c *replica.Copy, provenBy shard.BootID) *Set {
 // Reconfigure follows a change of the copy's config, or of the node's boot.
 func (s *Set) Reconfigure() {
 	config := s.copy.Config()
-	s.adoptedAt, s.proposal = s.host.Now, nil
+	s.adoptedAt, s.proposal, s.rejoins = s.host.Now, nil, 0
 	s.settleEnlistment()
 	s.regions = comparison{}
 	s.joinCohort()
