@@ -16,10 +16,10 @@ Nor does a member that [stopped in order](shutdown-leaves-a-lone-member.md) need
 Counting an emptied follower that has no proof would trade this wait for a loss. In one run two members are intact, and the followers have been refilled to the end of their logs.
 In another those two were restored to an older point, and the followers, which had witnessed later commits, were emptied and refilled just that far. Both look the same, and only a proof says that a refill has reached the end.
 
-A second reader checked that argument. It holds if the third member is silent, and the members stopped before the primary had heard of the emptied followers. It does not cover two other cases, for which rules exist that have not been built:
+A second reader checked that argument. It holds if the third member is silent, and the members stopped before the primary had heard of the emptied followers. It does not cover two other cases:
 
-- **The third member answers with a higher log, and cannot reach the store.** Nothing need be guessed then. A member that can reach the store could copy that log's tail and take over, since every member has answered.
+- **The third member answers with a higher log, and cannot reach the store.** Nothing need be guessed then. A member that can reach the store now [copies that log's tail](highest-log-that-cannot-act-holds-recovery.md) and takes over.
 - **The primary has spoken to the emptied follower.** Its commit position at that time is at least all that the follower had ever witnessed. The follower could report that position, and count at once, before its refill has ended.
-  A member would have to hold it. The wait would then need a stop within a round of the follower's start.
+  A member would have to hold it. The wait would then need a stop within a round of the follower's start. That was not built.
 
 `TestP5HoldsWhenMembersRestartBesideNewFollowers` checks it.

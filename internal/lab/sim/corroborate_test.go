@@ -73,6 +73,36 @@ func TestS10ARecoveryHeedsAJoinersLongerLog(t *testing.T) {
 	`)
 }
 
+// The evicted member was only killed or cut off, and the restored ones reach no store.
+func TestS10AnEvictedMemberFetchesAJoinersLongerLog(t *testing.T) {
+	for _, fault := range []string{"kill", "isolate"} {
+		t.Run(fault, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=4
+				backup a b
+				store parks
+				cut-store f1
+				drop * f1 Announce
+				`+fault+` c
+				within 3s parked=yes
+				put k=new                => pending
+				mute * f1
+				store up
+				advance 50ms
+				answer k=new             => confirmed
+				crash a b f1
+				rollback-silently a b
+				restart-store 1
+				mend
+				mute-store a b
+				start *
+				within 10s writable=yes generation=0
+				get primary k 0s         => new
+			`)
+		})
+	}
+}
+
 func TestS10ALossOfPowerDuringAJoinNeedsNoOperator(t *testing.T) {
 	tell(t, `
 		cluster nodes=4
@@ -175,7 +205,7 @@ func TestS10AnEvictedMemberWaitsForTheOneThatTookItsPlace(t *testing.T) {
 	for group, names := range groups {
 		for _, fault := range []string{"kill", "isolate"} {
 			for when, write := range map[string]string{
-				"after the swap":  "within 6s members=NEXT \n put k=new => confirmed",
+				"after the swap":  "within 6s members=NEXT \n put k=new => confirmed \n advance 30ms",
 				"before the swap": "store parks \n put k=new => pending \n store up \n within 6s members=NEXT \n advance 30ms \n answer k=new => confirmed",
 			} {
 				t.Run(group+"/"+fault+"/"+when, func(t *testing.T) {

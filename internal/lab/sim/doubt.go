@@ -35,6 +35,15 @@ func (p *process) mayDoubt() bool {
 	})
 }
 
+// noteDoubt follows a step. A node reviews its doubts only on its ticks.
+func (p *process) noteDoubt() {
+	if p.mayDoubt() {
+		p.ticksOfDoubt = 2
+	} else if p.core.Ticked() {
+		p.ticksOfDoubt--
+	}
+}
+
 // whole reports that a member's node runs, and has every reason to know that its disk has not gone back.
 func (c *cluster) whole(id shard.ID, m shard.Member) bool {
 	n := c.byID[m.Node]
@@ -58,7 +67,7 @@ func (p *process) dropDoubtfulNote() {
 	if p.core.Sure() {
 		return
 	}
-	if p.node.disk.noted = nil; !p.mayDoubt() {
+	if p.node.disk.noted = nil; !p.mayDoubt() && p.ticksOfDoubt <= 0 {
 		p.cluster.failf("S19: %s gave up its note, and every copy has had a proof since it was last away", p.node.ID)
 	}
 }

@@ -27,7 +27,8 @@ type process struct {
 	core    *core.Core
 	clock   clock
 
-	startedAt moment
+	startedAt    moment
+	ticksOfDoubt int // Left.
 
 	inbox   inbox
 	stepAt  moment // Of the step that is scheduled, or zero.
@@ -117,6 +118,7 @@ func (p *process) loseProcessor() {
 }
 
 func (p *process) endStep() {
+	defer p.noteDoubt()
 	c := p.cluster
 	next, err := p.core.End()
 	if err != nil {

@@ -97,3 +97,25 @@ func TestS13ThreeOldDisksFallShortOfTheWatermark(t *testing.T) {
 		expect a.problem~back
 	`)
 }
+
+// No disk is proved whole, so the write at the end of the highest log may have been confirmed.
+func TestS16TheHighestLogIsFetchedFromAMemberThatCannotAct(t *testing.T) {
+	for _, fault := range []string{"cut-store a", "cut a b"} {
+		for _, store := range []string{"", "restart-store"} {
+			t.Run(fault+"/"+store, func(t *testing.T) {
+				tell(t, `
+					cluster nodes=6
+					mute a b,c
+					put k=v                  => pending
+					advance 50ms
+					crash a b c
+					mend
+					`+fault+"\n"+store+`
+					start a b c
+					within 8s writable=yes generation=0
+					get primary k 0s         => v
+				`)
+			})
+		}
+	}
+}

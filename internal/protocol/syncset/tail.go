@@ -1,6 +1,8 @@
 package syncset
 
 import (
+	"slices"
+
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -19,7 +21,12 @@ const Outrun = "it is fetching writes that only another node has; " +
 func (s *Set) mayOutrun(node shard.NodeID) bool {
 	config, v := s.copy.Config(), &s.declaration.vouching
 	if _, member := config.Listed(node); s.recovery != nil && !s.provesWhole() {
-		return !member && s.host.StoreRestart != "" // It leaves the shard to a member that is ahead (S9).
+		if member { // One that is ahead has the first turn (S9, S16).
+			return s.recovery.turnOver && !slices.ContainsFunc(config.Members, func(m shard.Member) bool {
+				return m.Node != s.host.Self.Node && !s.answers(s.recovery.reports[m.Node])
+			})
+		}
+		return s.host.StoreRestart != ""
 	}
 	return v.epoch == config.Epoch && v.doubtsPrimary && node != config.Primary().Node
 }
