@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** If the storage shows its last segment and no claim, it ends with an error. Claiming again by itself could end a later run whose claim has gone too.
 
-**Test.** `TestAnArchiverEndsIfOnlyItsClaimIsLost`.
+**Test.** `TestAnArchiverEndsIfAFileIsLostThatItCannotReplace`.

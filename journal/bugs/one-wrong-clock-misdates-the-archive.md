@@ -4,7 +4,7 @@ Status: fixed.
 
 **Found by** the tester of backups, on real processes.
 
-**How it showed.** A node started first, with its clock an hour ahead. Long after that was put right, `restore --at` lacked a write from 5 s before its moment and exited with 0, in six archives of six.
+**How it showed.** A node started first, with its clock an hour ahead. Long after that was put right, `restore --at` lacked a write from 5 s before its moment and exited with 0, in six archives of six. `restore --tag` left out live keys that expire within the hour.
 
 **Cause.** The archiver took the time that nodes tell every client. That is the latest that anybody allows for, which is the safe side for request ids and the wrong one here. Dates never go back, so the next hour's writes all got its last moment.
 

@@ -62,7 +62,7 @@ func (c *Cluster) commitEach(ctx context.Context, ops []shard.Op, sent func()) e
 // attempt calls sent once the request has its place on its way.
 func (c *Cluster) attempt(ctx context.Context, req *wire.Request, sent func()) route.Result {
 	ended := make(chan route.Result, 1)
-	call := c.router.Submit(req, route.Plan{Timeout: attemptLife}, route.ReceiverFunc(func(r *route.Result) { ended <- r.Clone() }))
+	call := c.router.Submit(req, route.Plan{StartWithin: attemptLife, Timeout: attemptPatience}, route.ReceiverFunc(func(r *route.Result) { ended <- r.Clone() }))
 	sent()
 	return route.Await(ctx, c.router, ended, call)
 }

@@ -35,6 +35,7 @@ type Archiver struct {
 	FollowOptions
 	archive *archive
 	groups  []*groupWriter
+	roots   []string // The files without which no other can be read.
 	unlock  func()
 	began   shard.WallTime
 
@@ -73,6 +74,10 @@ func (a *Archiver) start(ctx context.Context, store depot.Store) (err error) {
 			return err
 		}
 	}
+	if a.roots, err = store.List(ctx, ""); err != nil {
+		return err
+	}
+	a.roots = slices.DeleteFunc(a.roots, func(name string) bool { return name != archiveName && name != depot.KeyName })
 	if fences, err := store.Fences(ctx); err != nil {
 		return err
 	} else if !fences {
@@ -102,7 +107,7 @@ func (a *Archiver) eachGroup(ctx context.Context, do func(*groupWriter, context.
 }
 
 // Run archives until ctx ends, and then stores the writes that were acknowledged until then. It waits
-// out any failure of the cluster or the store. It ends sooner only if its credentials are refused, or it loses its claim.
+// out any failure of the cluster or the store. It ends sooner only if its credentials are refused, it loses its claim, or the archive is of no use any more.
 func (a *Archiver) Run(ctx context.Context) error {
 	defer a.unlock()
 	tasks, running := errgroup.WithContext(ctx)

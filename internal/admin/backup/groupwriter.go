@@ -67,7 +67,9 @@ func (w *groupWriter) run(ctx context.Context) error {
 	for _, id := range w.ids {
 		trackers.Go(func() error { return (&tracker{groupWriter: w, id: id}).run(tracking) })
 	}
-	trackers.Go(func() error { w.keepUp(tracking); return nil })
+	trackers.Go(func() error { return w.keepUp(tracking) })
+	inherited := w.stored.Load().lastBases
+	trackers.Go(func() error { w.findDamage(tracking, inherited); return nil })
 	ended := make(chan struct{})
 	go func() { _ = trackers.Wait(); close(ended) }()
 

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/admin/depot"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 // loss is a file without which a base can be restored only until some moment, or if that is zero not at all.
@@ -84,20 +86,62 @@ func (w *groupWriter) confirmLoss(ctx context.Context, b base, found loss, last 
 			found.until = h.Tails[b.Shard].Through
 		}
 	}
-	// The volume may only have been away, or a later run may have pruned the file.
-	if version, err := w.archive.store.Version(ctx, found.missing); err != nil || version != depot.Absent {
-		return err
+	gone, err := w.isGone(ctx, found.missing)
+	if gone {
+		w.noteLoss(b, found)
 	}
-	if err := w.claim.check(ctx); err != nil {
-		return err
+	return err
+}
+
+// isGone reports that a file is absent while the run's claim is there. So the volume is not just away, and no later run has pruned it.
+func (w *groupWriter) isGone(ctx context.Context, name string) (bool, error) {
+	for range 2 {
+		if version, err := w.archive.store.Version(ctx, name); err != nil || version != depot.Absent {
+			return false, err
+		}
+		if err := w.claim.check(ctx); err != nil {
+			return false, err
+		}
 	}
+	return true, nil
+}
+
+// findDamage reads the bases that an earlier run has left, one at a time.
+func (w *groupWriter) findDamage(ctx context.Context, bases []base) {
+	for len(bases) > 0 {
+		b := bases[0]
+		_, err := checkPart(ctx, w.archive.store, &b.Part)
+		if errors.Is(err, depot.ErrDamaged) {
+			w.noteLoss(b, loss{missing: b.File})
+		}
+		if err == nil || depot.IsLost(err) {
+			bases = bases[1:]
+		} else if clock.Sleep(ctx, complainEvery) != nil {
+			return
+		}
+	}
+}
+
+var errUseless = errors.New("nothing in the archive can be restored without it; put it back, or name a new folder")
+
+func (w *groupWriter) checkRoots(ctx context.Context) error {
+	for _, name := range w.roots {
+		if gone, err := w.isGone(ctx, name); err != nil {
+			return err
+		} else if gone {
+			return fmt.Errorf("%s is gone, and %w", depot.Path(w.archive.store, name), errUseless)
+		}
+	}
+	return nil
+}
+
+func (w *groupWriter) noteLoss(b base, found loss) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.losses[b.File] = found; w.shorten(b.Shard) {
 		fmt.Fprintf(w.progress, "ALERT: the storage has lost %s, so the archive lacks some earlier moments of shard %d\n", found.missing, b.Shard)
 		w.next.LastGap = w.now()
 	}
-	return nil
 }
 
 // shorten makes a shard's bases say what their losses have left of them, but for one whose log goes on.

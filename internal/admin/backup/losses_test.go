@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,7 +53,7 @@ func TestAfterALossAnArchiveNamesJustTheMomentsThatItHolds(t *testing.T) {
 		held    string // The steps that can still be restored.
 	}{
 		{file: steps[0].base, held: "345"}, {file: steps[1].segment, held: "0345"}, {file: steps[3].base, held: "012345"},
-		{file: steps[3].segment, held: "012"}, {file: steps[4].segment, held: "0123"}, {file: steps[5].segment, damaged: true, held: "01234"},
+		{file: steps[3].base, damaged: true, held: "012345"}, {file: steps[3].segment, held: "012"}, {file: steps[4].segment, held: "0123"}, {file: steps[5].segment, damaged: true, held: "01234"},
 	} {
 		t.Run(loss.held, func(t *testing.T) {
 			t.Parallel()
@@ -73,7 +74,8 @@ func TestAfterALossAnArchiveNamesJustTheMomentsThatItHolds(t *testing.T) {
 				}
 			}
 			restoreEach("")
-			_, stop := follow(t, c, depot.Folder(copied), FollowOptions{})
+			a, stop := follow(t, c, depot.Folder(copied), FollowOptions{})
+			awaitThat(t, "the archiver has found a gap, and closed it", func() bool { return a.Coverage().LastGap.Unix() > 0 && a.Unready() == "" })
 			must(t, stop())
 			_, err := Check(t.Context(), folder(copied), io.Discard)
 			must(t, err)
@@ -82,14 +84,39 @@ func TestAfterALossAnArchiveNamesJustTheMomentsThatItHolds(t *testing.T) {
 	}
 }
 
-func TestAnArchiverEndsIfOnlyItsClaimIsLost(t *testing.T) {
-	c, dir := oneShard(t), t.TempDir()
-	a, err := c.Follow(t.Context(), depot.Folder(dir), FollowOptions{})
-	must(t, errors.Join(err, os.RemoveAll(filepath.Join(dir, writerFolder(0)))))
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	wantError(t, a.Run(ctx), "has been deleted")
-	must(t, ctx.Err())
+func TestAnArchiverEndsIfAFileIsLostThatItCannotReplace(t *testing.T) {
+	c := oneShard(t)
+	for name, words := range map[string]string{writerFolder(0): "has been deleted", archiveName: "put it back", depot.KeyName: "put it back"} {
+		dir := t.TempDir()
+		store, err := depot.Unlock(t.Context(), depot.Folder(dir), "a secret of over twenty characters", depot.ToWrite)
+		must(t, err)
+		a, err := c.Follow(t.Context(), store, FollowOptions{Ready: func() {}})
+		must(t, errors.Join(err, os.RemoveAll(filepath.Join(dir, name))))
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		wantError(t, a.Run(ctx), words)
+		must(t, ctx.Err())
+		cancel()
+	}
+}
+
+// forgetful is a store that fails to list the segments once.
+type forgetful struct {
+	depot.Store
+	failed atomic.Bool
+}
+
+func (f *forgetful) List(ctx context.Context, dir string) ([]string, error) {
+	if dir == logFolder(0) && !f.failed.Swap(true) {
+		return nil, errors.New("the store is down")
+	}
+	return f.Store.List(ctx, dir)
+}
+
+func TestAnArchiverSoonRepeatsASearchForLossesThatHasFailed(t *testing.T) {
+	store := &forgetful{Store: depot.Folder(t.TempDir())}
+	if follow(t, oneShard(t), store, FollowOptions{}); !store.failed.Load() {
+		t.Error("the archiver is ready, and has not listed its segments")
+	}
 }
 
 func TestAnArchiverThatCannotReadTheArchiveTakesNothingOver(t *testing.T) {

@@ -59,6 +59,8 @@ const (
 	// attemptLife is the deadline of one attempt at a batch. Every import waits that long
 	// before it writes, in case one was killed just before.
 	attemptLife = 3 * time.Second
+	// attemptPatience is how long its answer is awaited, which shows that it has left a slow link. A second attempt must fit a batch's minute.
+	attemptPatience = 30 * time.Second
 	// stopGrace lets an interrupted load finish its round, so that it leaves no
 	// write on its way that could land after a later one.
 	stopGrace = 5 * time.Second

@@ -10,19 +10,28 @@ import (
 )
 
 // keepUp looks for files that the store has lost, and deletes those that the stored catalog no longer needs.
-func (w *groupWriter) keepUp(ctx context.Context) {
+// It fails only if nothing in the archive can be restored any more.
+func (w *groupWriter) keepUp(ctx context.Context) error {
 	const timesPerRetention = 100
-	for pruned, wait := segmentNumber(0), time.Duration(0); clock.Sleep(ctx, wait) == nil; wait = max(pollEvery, min(maxUpkeepPause, w.retention/timesPerRetention)) {
-		err := w.findLosses(ctx)
+	period := max(pollEvery, min(maxUpkeepPause, w.retention/timesPerRetention))
+	for pruned, wait := segmentNumber(0), time.Duration(0); clock.Sleep(ctx, wait) == nil; {
+		err := w.checkRoots(ctx)
+		if errors.Is(err, errUseless) {
+			return err
+		} else if err == nil {
+			err = w.findLosses(ctx)
+		}
 		if oldest := w.stored.Load().oldest; err == nil && oldest > pruned {
 			if err = w.prune(ctx, oldest); err == nil {
 				pruned = oldest
 			}
 		}
-		if err != nil && ctx.Err() == nil {
+		if wait = period; err != nil && ctx.Err() == nil {
 			w.complain(err)
+			wait = min(period, complainEvery)
 		}
 	}
+	return nil
 }
 
 // prune deletes the files before a number, and what killed runs have left among them.

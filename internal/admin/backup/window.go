@@ -9,7 +9,7 @@ import (
 const (
 	// minWindow takes a tenth of an attempt's life at half a megabit a second.
 	minWindow = 16 << 10
-	// maxWindow can be sent twice within a batch's minute, if the link falls to 1.5 Mbit/s.
+	// maxWindow can be sent twice within a batch's minute, if the link falls to 0.7 Mbit/s.
 	maxWindow = 2 << 20
 )
 

@@ -13,7 +13,6 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/net/route"
 )
 
@@ -55,7 +54,6 @@ func (reached onRead) Read([]byte) (int, error) {
 
 func TestAnImportOutlastsAFallOfItsLink(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Sometimes(t, "import-gives-up-when-its-link-falls", "UNKNOWN|UNAVAILABLE|deadline exceeded")
 	near := connect(t, devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 8}), "")
 	relay := devclustertest.NewRelay(t, near.router.Layout())
 	relay.Narrow(100 << 20)
@@ -65,12 +63,13 @@ func TestAnImportOutlastsAFallOfItsLink(t *testing.T) {
 	for i := range 120 {
 		rows[fmt.Sprint(i)] = cell{value: strings.Repeat("v", 100_000)}
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute) // The link needs up to 96 s for the rows.
 	defer cancel()
 	fall := onRead(func() { relay.Narrow(125_000) })
 	if _, err := far.Import(ctx, io.MultiReader(rows.lines(), fall), 1); err != nil {
-		bug.Error(err)
+		t.Fatal(err)
 	}
+	exported(t, near).mustEqual(t, rows)
 }
 
 func TestAFastLinkLeavesLittleToRepeat(t *testing.T) {

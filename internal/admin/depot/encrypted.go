@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// keyName holds the age identity of all the other files, itself encrypted with the user's secret.
-	keyName = "key.age"
-	// A run that makes an identity stores it under a name of its own first. That stays where another run could replace keyName.
+	// KeyName holds the age identity of all the other files, itself encrypted with the user's secret.
+	KeyName = "key.age"
+	// A run that makes an identity stores it under a name of its own first. That stays where another run could replace KeyName.
 	spareKeyPattern = "key-*.age"
 	// A secret is a generated one, and no password, so little needs spending on slowing guesses.
 	minSecretBytes = 20
@@ -29,7 +29,7 @@ const (
 
 func isKey(name string) bool {
 	spare, _ := path.Match(spareKeyPattern, name) // The pattern is valid.
-	return spare || name == keyName
+	return spare || name == KeyName
 }
 
 // Intent says whether a store may be a new one.
@@ -49,7 +49,7 @@ func Unlock(ctx context.Context, s Store, secret string, intent Intent) (Store, 
 		return nil, err
 	}
 	names, err := s.List(ctx, "")
-	hasKey := slices.Contains(names, keyName)
+	hasKey := slices.Contains(names, KeyName)
 	switch {
 	case err != nil:
 		return nil, err
@@ -60,7 +60,7 @@ func Unlock(ctx context.Context, s Store, secret string, intent Intent) (Store, 
 	case len(secret) < minSecretBytes:
 		return nil, fmt.Errorf("a key needs at least %d characters; make one with `openssl rand -base64 32`", minSecretBytes)
 	case !hasKey && len(contents) > 0:
-		return nil, fmt.Errorf("%s is not encrypted, or has lost its %s", s, keyName)
+		return nil, fmt.Errorf("%s is not encrypted, or has lost its %s", s, KeyName)
 	case !hasKey && intent == ToRead:
 		return s, nil
 	}
@@ -74,9 +74,9 @@ func Unlock(ctx context.Context, s Store, secret string, intent Intent) (Store, 
 	return withKeys(ctx, s, wrapped)
 }
 
-// withKeys returns a store that writes with the identity in keyName, and reads with the spare ones too.
+// withKeys returns a store that writes with the identity in KeyName, and reads with the spare ones too.
 func withKeys(ctx context.Context, s, wrapped Store) (Store, error) {
-	identity, err := readKey(ctx, wrapped, keyName)
+	identity, err := readKey(ctx, wrapped, KeyName)
 	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
 		return nil, fmt.Errorf("%s was encrypted with another key", s)
 	} else if err != nil {
@@ -85,7 +85,7 @@ func withKeys(ctx context.Context, s, wrapped Store) (Store, error) {
 	e := encrypted{s, []age.Identity{identity}, identity.Recipient()}
 	names, err := s.List(ctx, "")
 	for _, name := range names {
-		if name == keyName || !isKey(name) {
+		if name == KeyName || !isKey(name) {
 			continue
 		}
 		if spare, err := readKey(ctx, wrapped, name); err == nil {
@@ -125,7 +125,7 @@ func createKey(ctx context.Context, wrapped Store) error {
 		return err
 	}
 	text, spare := []byte(identity.String()+"\n"), strings.Replace(spareKeyPattern, "*", rand.Text(), 1)
-	for _, name := range []string{spare, keyName} {
+	for _, name := range []string{spare, KeyName} {
 		if err := wrapped.Create(ctx, name, text); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}

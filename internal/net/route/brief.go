@@ -34,7 +34,7 @@ func (r *Router) briefsOn(p *peer) *briefs {
 
 // limitAttempt sets the time by which the attempt must start that has just been queued for p.
 func (r *Router) limitAttempt(c *call, p *peer, now shard.Instant) {
-	if c.startBy = c.deadline; c.plan.Wanted == nil || c.open(p) == nil {
+	if c.startBy = c.lastStart(); c.plan.Wanted == nil || c.open(p) == nil {
 		return
 	}
 	b := r.briefsOn(p)

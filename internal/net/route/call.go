@@ -14,6 +14,8 @@ type Plan struct {
 	// Timeout bounds all attempts together. Zero means DefaultTimeout, and a
 	// write gets MaxWriteTimeout at most.
 	Timeout time.Duration
+	// StartWithin, if set, marks a bulk write, which may start for only so long. See bulk.go.
+	StartWithin time.Duration
 	// Node, if set, gets the only attempt, which is never held back to share a frame.
 	Node shard.NodeID
 	// Session, if set, raises a Get's or Scan's least position, and observes

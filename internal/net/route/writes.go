@@ -12,6 +12,9 @@ func (r *Router) primary(id shard.ID) *peer { return r.peers[r.syncSets[id].Prim
 
 // sendWrite sends c to a forwarder or to the primary, in place of any open attempt.
 func (r *Router) sendWrite(c *call, now shard.Instant) {
+	if r.holdsBulk(c, now) {
+		return
+	}
 	if c.unwanted(now) {
 		c.deadline = now
 		r.schedule(c, now, now)
