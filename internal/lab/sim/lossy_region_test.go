@@ -78,6 +78,7 @@ func TestP5HoldsWhenOneOfTwoRegionsLosesHalfOfItsPackets(t *testing.T) {
 		advance 40s
 		lose us-east us-west 0
 		lose us-west us-east 0
-		within 60s writable=yes
+		advance 3s               # until then, a primary whose links have just stalled still says that it is writable
+		within 57s writable=yes
 	`)
 }
