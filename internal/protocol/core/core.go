@@ -170,6 +170,8 @@ func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
 	case *wire.Ping:
 		from.OnPing(m)
 		c.tellTime(from, m)
+	case *wire.Contended:
+		from.OnContended(m)
 	case *wire.Padding:
 		from.OnPadding(m)
 	case *wire.TimeOfDay:

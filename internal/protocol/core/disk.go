@@ -1,6 +1,17 @@
 package core
 
-import "github.com/cascade-kv/cascade/internal/wire"
+import (
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
 
 // SetDisk takes the newest measurement of the node's disk.
 func (c *Core) SetDisk(disk wire.DiskStatus) { c.host.Disk = disk }
+
+// SetContention takes the newest measurement of its processors. Before Level4 some nodes could not
+// read it, and would pass for having empty machines.
+func (c *Core) SetContention(by wire.Contention) {
+	if c.host.Contention = by; c.host.Level < shard.Level4 {
+		c.host.Contention = 0
+	}
+}

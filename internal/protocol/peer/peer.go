@@ -35,6 +35,8 @@ type Peer struct {
 	timedSince shard.Instant // See TimedSince.
 	stoppedAt  shard.Instant // When it last found a stop, on its own clock.
 
+	contention wire.Contention // As of its last answer.
+
 	health
 	fellow
 	padding
@@ -146,6 +148,7 @@ func (p *Peer) OnPing(m *wire.Ping) {
 	p.leaving = p.leaving || m.Leaving
 	p.Below, p.busy = Census{Followers: m.Followers, Lagging: m.Lagging}, false
 	p.sendPong(wire.Pong{Asker: p.Boot, Sent: m.Sent, Read: local.Now, Leaving: local.Leaving})
+	p.tellContention()
 	p.tellLoad()
 }
 
@@ -156,7 +159,7 @@ func (p *Peer) OnPong(m *wire.Pong) {
 		return
 	}
 	p.leaving, p.busy = p.leaving || m.Leaving, false
-	p.Read = m.Read
+	p.Read, p.contention = m.Read, 0
 	if p.noticeStop(m.Read); !p.clock.Keen(local.Now) {
 		p.timedSince = local.Now
 	}

@@ -42,7 +42,8 @@ type Local struct {
 	AwayAt   map[shard.BootID]shard.Instant
 	Absences int
 	// Disk is as of its last change of Space or Stalled.
-	Disk wire.DiskStatus
+	Disk       wire.DiskStatus
+	Contention wire.Contention
 }
 
 // Awake is a clock that stands still while the node is paused. Request ids age by

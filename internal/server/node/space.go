@@ -7,6 +7,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/volume"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/sys/threads"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -25,7 +26,7 @@ func (n *node) diskNeeds() volume.Needs {
 	return needs
 }
 
-// watchDisk keeps the log, the protocol and the operator informed of the disk.
+// watchDisk keeps the log, the protocol and the operator informed of the disk. The same step tells of the processors.
 func (n *node) watchDisk(ctx context.Context) {
 	var keptUpAt shard.Instant
 	n.volume.Watch(ctx, n.diskNeeds, func(disk wire.DiskStatus) {
@@ -39,7 +40,10 @@ func (n *node) watchDisk(ctx context.Context) {
 			n.log.Fit(disk.Free)
 		}
 		n.diskStatus.Store(&disk)
-		n.engine.step(func(c *core.Core) { c.SetDisk(disk) })
+		n.engine.step(func(c *core.Core) {
+			c.SetDisk(disk)
+			c.SetContention(wire.Contention(threads.Contention()))
+		})
 		if disk.Space != was.Space || (disk.Stalled > 0) != (was.Stalled > 0) {
 			n.logDisk(disk)
 		}
