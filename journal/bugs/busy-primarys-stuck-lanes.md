@@ -1,13 +1,17 @@
-# Followers can run out of proof when a busy primary's live lanes stick
+# Followers ran out of proof when a busy primary's live lanes stuck
 
-Status: open.
+Status: fixed.
 
 **Found by** `TestRandom`, under the new seed 2459274558. The primary answered pings and said that it was busy, but none of its rounds arrived. Healthy followers refused reads until it was replaced. No answer was wrong.
 
 **Cause.** Its secondaries gave it the 5 s that a busy member gets, which is as long as a proof lasts. A primary [already gives a secondary no such time](stuck-lane-outlasts-a-proof.md) once five pings have gone there and back with no acknowledgement.
 
-**What is fixed.** A secondary now judges its primary in the same way, and that seed passes. The story failed under 10 seeds of 10 before, and fails under 4 of 100 now (12, 77, 78 and 95).
+**First fix.** A secondary now judges its primary in the same way. The story had failed under 10 seeds of 10, and then did under 12 of 300.
 
-**What is left.** Under seed 12 the takeover is stored in time, but its first proof comes too late. The wait still grows by the primary's slack, of up to 1.5 s, which is the likely cause. That was not traced.
+**Second cause.** The primary's slack was suspected, which was wrong. Traces of seeds 12 and 77 show the takeover 2.8 s after the fault. The successor then invited the primary that it had just deposed, which ranks first and still answers pings, and waited 2 s for it.
 
-**Tests.** `TestABusyPrimarysStuckLiveLanesGetNoGrace` covers the fix. `TestABusyPrimarysStuckLiveLanesLeaveNoFollowerWithoutAProof` is expected to fail.
+**Second fix.** A primary that was deposed for sending nothing sits out a cooldown, as an evicted secondary does. The story passes under 1,000 seeds of 1,000.
+
+**Cost.** None was found. That node is still recruited if nobody else can be.
+
+**Tests.** `TestABusyPrimarysStuckLiveLanesGetNoGrace` and `TestABusyPrimarysStuckLiveLanesLeaveNoFollowerWithoutAProof`.

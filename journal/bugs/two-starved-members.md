@@ -1,21 +1,20 @@
-# Two starved members keep their seats
+# Starved members kept their seats
 
-Status: open.
+Status: fixed.
 
-**Found** on separate machines. One group shed most of its writes for minutes. Its primary and its far secondary were short of processor time, and the near secondary was well. The primary never handed over.
+**Found** on separate machines. Three primaries of 47 were on full machines, and shed up to nine tenths of their writes. Two handed over after 40 s, and got their shards back from the plan. The third had a starved far secondary too, and stayed for minutes.
+On one machine, 40 spinning processes on the primary's processor show the same.
 
-**Cause.** A member [counts as busy when both others answer it late](../busy-members.md). So the calm one said that it was busy, and the primary found no calm successor.
+| Cause | Fix |
+|---|---|
+| A member [counts as busy when both others answer it late](../busy-members.md), so the calm one said that it was busy. | It pings three followers, and counts only their lateness as its own. If both others say that their machines are far fuller, it needs no follower. |
+| Lateness cannot tell a machine's neighbours from a burst of requests, so a primary waited 40 s. | Nodes tell each other [how long their threads wait for a processor](../whose-load-it-is.md). A busy primary hands over after 3 s to a secondary on a far emptier machine. |
+| Only the nearest secondary could take the shards. | The other one does, if the nearest is busy too. |
+| Two starved secondaries excused each other. | They do not, while the primary keeps up. |
+| The plan returned the shards to a node that kept up only because it had none. | It waits until that machine has had room for 10 s. Such a node is also a late choice of recruit. |
 
-**What is fixed.** A member whose two fellows both say that they are busy pings three followers. If, after 3 s, one of those is under a quarter as late, the member counts only that lateness as its own.
-A member that reads its connections late sees the followers late too, so members that are all overloaded still wait for each other. In the simulator the primary now hands over within 45 s under 100 seeds of 100, against 0 of 10 before. That has not run on real machines.
+**Cost.** One new message, from feature level 4. A burst on a shared machine can move the shards once. Two saturated secondaries are now replaced as one always was, although their successors may fare no better.
 
-**What is left.**
+**Limits.** [Where the kernel does not count the waits](unseen-starvation.md), the old waits remain.
 
-- The new primary keeps both starved secondaries, for at least 30 s under every seed, so commits still wait for them. A member is slow only beside the slowest other one, which is the likely cause.
-- A shard with no follower has nobody to ask, and its primary stays.
-- The plan returns the shards to a machine that is calm only while it has none. Each return within the memory of the last waits twice as long, but each costs another 40 s.
-
-**Sooner than 40 s?** Lateness cannot tell a machine's neighbours from a burst of requests, which would follow the shards. The [time that threads wait for a processor](../full-machines.md) might, but a burst raises that too on a machine with several nodes of one group.
-The protocol does not get that figure, and the simulator has no model of it. So the wait is as it was.
-
-**Test.** `TestTwoStarvedMembersLeaveTheShardsToTheCalmOne` must pass as far as the handover, and is expected to fail in the rest.
+**Tests.** `TestTwoStarvedMembersLeaveTheShardsToTheCalmOne`, and `internal/lab/sim/full_machine_test.go`.

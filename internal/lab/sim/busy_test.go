@@ -231,20 +231,15 @@ func TestAPrimaryThatBecomesBusyDoesNotWaitAgainForASilentMember(t *testing.T) {
 
 // Both other members answer the calm one late, as they would if it were the busy one.
 func TestTwoStarvedMembersLeaveTheShardsToTheCalmOne(t *testing.T) {
-	tellOfBug(t, "two-starved-members", `
+	tell(t, `
 		cluster nodes=6 regions=2
 		load 50ms
 		starve a,c 200ms
 		during 35s primary=a
 		within 10s primary=b writable=yes
-	`, `
 		within 30s a,c.member=no size=3
 		mark
 		during 10s primary=b
 		expect gap<200ms
-	`, `
-		mark
-		advance 40s
-		expect gap<10s
 	`)
 }

@@ -114,3 +114,15 @@ func TestASecondaryWhoseDiskHangsLeavesALargeCohortToTheOther(t *testing.T) {
 		t.Errorf("resumed: %t, with %d takeovers by %s: %v", resumed, hung.process.core.Counts().Takeovers, hung.ID, c.err)
 	}
 }
+
+// The hung one keeps its seat at first, since the other two are in one region.
+func TestASuccessorDoesNotTimeItsPredecessorsHangAgain(t *testing.T) {
+	tell(t, `
+		cluster nodes=6 regions=3
+		load 50ms
+		fsync b 1h
+		kill a
+		within 3s primary=c
+		within 1200ms b.member=no size=3 writable=yes
+	`)
+}

@@ -79,8 +79,11 @@ func TestABusyPrimarysStuckLiveLanesGetNoGrace(t *testing.T) {
 }
 
 func TestABusyPrimarysStuckLiveLanesLeaveNoFollowerWithoutAProof(t *testing.T) {
-	tellOfBug(t, "busy-primarys-stuck-lanes", busyPrimarysLanesStick, "during 8s f1,f2.serving=yes", `
-		advance 8s
-		within 4s f1,f2.serving=yes
-	`)
+	const story = busyPrimarysLanesStick + "during 8s f1,f2.serving=yes"
+	tell(t, story)
+	for _, seed := range []Seed{12, 77, 78, 95} { // Under these, the successor recruited the primary that it had deposed.
+		if err := Play(story, seed, traceOutput(t)); err != nil {
+			t.Error(err)
+		}
+	}
 }

@@ -102,6 +102,7 @@ func (p *process) wakeAt(at moment) {
 
 func (p *process) step() {
 	p.core.Begin(p.now(), p.node.wall())
+	p.core.SetContention(p.node.contention)
 	inbox := p.inbox.take()
 	p.loseProcessor()
 	for _, call := range inbox {

@@ -57,3 +57,16 @@ func TestOneSlowFsyncAmongRareWritesEvictsNobody(t *testing.T) {
 		during 10s epoch=1
 	`)
 }
+
+func TestASuccessorDoesNotRecruitTheSlowMemberThatWasJustEvicted(t *testing.T) {
+	tell(t, `
+		cluster nodes=7
+		load 20ms
+		fsync c 200ms exactly
+		within 3s c.member=no size=3
+		advance 500ms
+		kill a
+		during 3s c.member=no
+		expect size=3 writable=yes
+	`)
+}

@@ -92,9 +92,18 @@ func TestAFollowerThatFailedATrialStillTakesASeatThatIsGivenUp(t *testing.T) {
 
 func TestASlowSecondaryLeavesBesideDisksThatAreOftenSlow(t *testing.T) {
 	hiccups := strings.Repeat("fsync a,b 200ms exactly \n advance 1700ms \n fsync a,b 1ms \n advance 500ms \n", 5)
-	tellOfBug(t, "slow-member-stays-beside-slow-ones", `
+	tell(t, `
 		cluster
 		load 20ms
 		fsync c 200ms exactly
-	`+hiccups, "expect c.member=no", "within 3s c.member=no")
+	`+hiccups+"expect c.member=no")
+}
+
+// Overload slows every disk, and spares each of them now and then.
+func TestDisksThatAreSlowestInTurnAllStay(t *testing.T) {
+	var turns string
+	for _, spared := range []string{"a,b", "a,c", "b,c"} {
+		turns += "fsync * 200ms exactly \n advance 1700ms \n fsync " + spared + " 1ms \n advance 500ms \n"
+	}
+	tell(t, "cluster \n load 20ms \n"+strings.Repeat(turns, 4)+"expect epoch=1")
 }

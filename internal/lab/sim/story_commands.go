@@ -91,6 +91,11 @@ var commands = map[string]func(s *story, args []string){
 			n.starvedFor = s.duration(args[1])
 		}
 	},
+	"contend": func(s *story, args []string) {
+		for _, n := range s.named(args[0]) {
+			n.contention = wire.Contention(s.number(args[1]))
+		}
+	},
 	"uplink": func(s *story, args []string) {
 		for _, n := range s.named(args[0]) {
 			n.uplink.byteTime, n.uplink.nearToo = time.Microsecond/time.Duration(s.number(args[1])), slices.Contains(args, "all")

@@ -9,7 +9,7 @@ const (
 	toldFrom wire.Contention = 2
 	// A machine is fuller than another from fullFrom, if that is fullerFactor times the other's.
 	fullFrom     wire.Contention = 4
-	fullerFactor                 = 3
+	fullerFactor wire.Contention = 3
 )
 
 func fuller(a, b wire.Contention) bool { return a >= fullFrom && a/fullerFactor >= b }

@@ -11,6 +11,12 @@ import (
 // A slow disk is found by comparing it with the others. A hung one is found by the clock
 // alone, since the others may be hung too, or lost, or new to this term.
 
+// hang is what any shard has seen of a node's disk, if that has synced no entry since.
+type hang struct {
+	hungAt    shard.Instant // When it was last found hung.
+	unsavedAt shard.Instant // When it was last overdue with an intent.
+}
+
 // noteDebts starts the clock of each disk that lacks something that was sent to it.
 // Any progress stops it.
 func (p *primary) noteDebts() {
@@ -38,7 +44,30 @@ func (o *other) owesFor(d time.Duration) bool {
 	return o.owedSince != 0 && o.round.Sub(o.owedSince) > d+o.peer.Slack()
 }
 
-func (o *other) diskHangs() bool { return o.owesFor(blockedAfter) }
+// diskHangs judges a node's disk, which all its shards share. So once one of them has timed a hang, the
+// others need not time it again, unless the disk has synced something since.
+func (p *primary) diskHangs(o *other) bool {
+	known := o.delay.hungAt != 0 && p.host.Now.Sub(o.delay.hungAt) < slowCooldown
+	if o.owesFor(blockedAfter) {
+		o.delay.hungAt = p.host.Now
+		return true
+	}
+	return known && o.owesFor(choiceWait)
+}
+
+// holdsUpItsSuccessor reports that a member gave the shard up for its slow disk, and has yet to sync this term's first entry.
+func (p *primary) holdsUpItsSuccessor(o *other) bool {
+	return p.inheritedLoss && o.stage == listed && o.Member == p.term.predecessor && o.synced < p.start.Position && o.owesFor(choiceWait)
+}
+
+// diskMayHang reports that a secondary has lately not saved this node's intent, of any shard, within a time.
+func (s *Set) diskMayHang(node shard.NodeID, within time.Duration) bool {
+	disk, d, now := s.node.delayOf(node), &s.declaration, s.host.Now
+	if d.intent.Epoch == s.copy.Config().Epoch && !d.withdrawn && now.Sub(d.since) > within && !s.witnesses(node) {
+		disk.unsavedAt = now
+	}
+	return disk.unsavedAt != 0 && now.Sub(disk.unsavedAt) < slowCooldown
+}
 
 func (p *primary) ownDiskHangs() bool {
 	since := p.ownDisk.owedSince

@@ -1,6 +1,8 @@
 package syncset
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
@@ -15,12 +17,16 @@ type load struct {
 	busySince shard.Instant // Zero while it is calm.
 	calmSince shard.Instant // Zero while it is busy.
 	busyAt    map[shard.NodeID]shard.Instant
+	emptier   map[shard.NodeID]shard.Instant // Since when each member has been on a far emptier machine.
 	alibi     alibi
 }
 
-// compare notes how late the other members of a full sync set answer. If all do, the cause is here.
+// compare notes how late the other members of a full sync set answer. If all do, the cause is here,
+// unless their machines explain it.
 func (s *Set) compare() {
 	members, l := s.copy.Config().Members, &s.node.load
+	fuller := func(m shard.Member) bool { return m != s.host.Self && s.host.Peers.Get(m.Node).OnFullerMachine() }
+	telling := len(members) == shard.FullSet && count(members, fuller) < shard.FullSet-1
 	for _, m := range members {
 		if m == s.host.Self {
 			continue
@@ -29,7 +35,12 @@ func (s *Set) compare() {
 		if p.Join(s.copy.ID); p.Busy() {
 			l.busyAt[m.Node] = s.host.Now
 		}
-		if len(members) == shard.FullSet && (!l.compared || p.Habit() < l.fellows) {
+		if p.OnEmptierMachine() && !p.Busy() {
+			l.emptier[m.Node] = cmp.Or(l.emptier[m.Node], s.host.Now)
+		} else {
+			delete(l.emptier, m.Node)
+		}
+		if telling && (!l.compared || p.Habit() < l.fellows) {
 			l.fellows, l.compared = p.Habit(), true
 		}
 	}
@@ -58,18 +69,32 @@ func (p *primary) calm(node *peer.Peer) bool {
 	return !node.Busy() && (!was || p.host.Now.Sub(busyAt) >= overloadAfter/2)
 }
 
-// shedLoad hands a sound sync set to the nearest secondary, if that is calm and this node cannot keep up (S7).
+// relieves reports that a member would do better than this busy primary. Work of its own may be a burst,
+// which has to be outlasted. Other programs' work stays behind when the shards move.
+func (p *primary) relieves(o *other) bool {
+	l := &p.node.load
+	if p.inheritedLoad || l.busySince == 0 {
+		return false
+	}
+	since, emptier := l.emptier[o.Node]
+	return emptier && p.host.Now.Sub(max(since, l.busySince, o.since)) >= fullMachineAfter || p.lasted(l.busySince) && p.calm(o.peer)
+}
+
+// shedLoad hands a sound sync set to the nearest secondary that is not busy, if this node cannot keep up (S7).
 // One that followed a busy primary must have kept up first. Otherwise the load is the cause, and the shard stays.
 func (p *primary) shedLoad() bool {
-	l := &p.node.load
-	if p.inheritedLoad = p.inheritedLoad && !p.lasted(l.calmSince); p.inheritedLoad || !p.lasted(l.busySince) {
+	if p.inheritedLoad = p.inheritedLoad && !p.lasted(p.node.load.calmSince); !slices.ContainsFunc(p.others, p.relieves) {
 		return false
 	}
-	nearest := p.find(p.successors()[0]).peer
-	if !p.calm(nearest) {
+	heirs := p.successors()
+	heir := p.find(heirs[0])
+	if heir.peer.Busy() {
+		heir = p.find(heirs[1])
+	}
+	if !p.relieves(heir) {
 		return false
 	}
-	nearest.Send(wire.Control, p.copy.ID, &wire.Handover{Epoch: p.copy.Config().Epoch})
+	heir.peer.Send(wire.Control, p.copy.ID, &wire.Handover{Epoch: p.copy.Config().Epoch})
 	return true
 }
 

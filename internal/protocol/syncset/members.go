@@ -72,9 +72,9 @@ func (p *primary) judge(o *other) {
 		o.fault = silent
 	case p.quietOnShard(o.peer, o.heardAt, o.since, patience) || p.laneStuck(o):
 		o.fault = silent
-	case o.diskHangs():
+	case p.diskHangs(o):
 		o.fault = hung
-	case p.node.slow(&o.progress) || o.stage == listed && p.aloneBehind(o.delay):
+	case p.node.slow(&o.progress) || o.stage == listed && p.aloneBehind(o.delay) || p.holdsUpItsSuccessor(o):
 		o.fault = slow
 	case p.aloneExhausted(o):
 		o.fault = spaceless

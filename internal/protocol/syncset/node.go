@@ -68,6 +68,7 @@ func NewNode(host *replica.Host, receiptBytes int) *Node {
 	n := &Node{host: host, delays: make(map[shard.NodeID]*delay), cooldowns: cooldowns{}, failedTrials: cooldowns{}}
 	n.records, n.load.busyAt = make(map[shard.NodeID]*record), make(map[shard.NodeID]shard.Instant)
 	n.bestTrips, n.lastSlow = make(map[shard.Region]time.Duration), make(map[shard.Region]eviction)
+	n.load.emptier = make(map[shard.NodeID]shard.Instant)
 	n.fellows = make(map[shard.Member]*fellow)
 	n.receipts.bytes = receiptBytes
 	return n
@@ -126,6 +127,7 @@ func (n *Node) Synced(mark replica.Mark) {
 
 // delay is how long a member takes to acknowledge, beyond its link's round trip.
 type delay struct {
+	hang
 	gainedAt    shard.Instant // When the node last synced more of a backlog, of any shard.
 	worst       time.Duration // Since the last tick.
 	observed    bool
@@ -136,6 +138,8 @@ type delay struct {
 	leeway      time.Duration // Half of the round trip that its distance explains.
 	starved     bool          // It and this node are both short of processor time, which explains much of it.
 	shared      bool          // They are about equally short of it.
+	squeezed    bool          // It is short of it because others fill its machine.
+	paired      bool          // It and the other secondary are short of it, and this node is not.
 	soundAt     shard.Instant // Since when it has kept up, or zero.
 	behindSince shard.Instant // Since when its state has been far behind its log, or zero.
 	behindAt    shard.Instant // When it last was.
@@ -150,7 +154,7 @@ func (d *delay) observe(sample time.Duration) { d.worst, d.observed = max(d.wors
 
 func (d *delay) tick() {
 	if d.evicted && !d.member {
-		*d = delay{}
+		*d = delay{hang: d.hang}
 	}
 	if d.current = d.observed; d.current {
 		d.smooth += (d.worst - d.smooth) / 3

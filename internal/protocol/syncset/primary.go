@@ -41,6 +41,7 @@ type batch struct {
 type progress struct {
 	synced shard.Position
 	delay  *delay
+	spells spells
 	slowness
 	// owedSince is when it was first seen to lack what it was sent, if it has synced nothing since.
 	owedSince shard.Instant
@@ -110,6 +111,9 @@ func (s *Set) takeOver() {
 	p.reconfigure()
 	if o := p.find(s.term.predecessor); o != nil && s.cause == string(primarySilent) {
 		o.fault, o.faultAt = silent, s.host.Now
+	}
+	if s.cause == string(shardSilent) { // It answers pings, so the search would take it for the best recruit.
+		s.node.bench(s.term.predecessor, slowCooldown)
 	}
 	if s.scouting != nil {
 		p.resume(s.scouting.search)

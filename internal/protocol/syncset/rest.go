@@ -53,7 +53,7 @@ func (p *primary) content() bool {
 	}
 	lately := func(at shard.Instant) bool { return at != 0 && p.host.Now.Sub(at) < shardPatience }
 	intent := &p.testimonies.intent
-	handsOver := p.handoverSince != 0 || p.losesPackets() || lately(p.yieldedAt) || !p.inheritedLoad && p.lasted(p.node.load.busySince)
+	handsOver := p.handoverSince != 0 || p.losesPackets() || lately(p.yieldedAt) || slices.ContainsFunc(p.others, p.relieves)
 	steers := full && (!p.course.charted || p.course.urgent) || lately(p.cohort.steppedAt) || p.fullMember() != ""
 	swaps := p.renewing() || p.witnessesOutdated() || intent.Epoch == p.copy.Config().Epoch && len(intent.Nodes) > 0
 	return !handsOver && !steers && !swaps

@@ -58,7 +58,8 @@ type Set struct {
 	readAt     shard.Instant
 	proposal   []shard.Member // The last swap sent on this epoch.
 	proposedAt shard.Instant
-	cause      string // Why this node last proposed itself.
+	seated     []shard.Member // The secondaries of the last config.
+	cause      string         // Why this node last proposed itself.
 }
 
 // New returns the sync-set side of a copy. provenBy is that of its shard.Seats.
@@ -74,6 +75,7 @@ func (s *Set) Reconfigure() {
 	config := s.copy.Config()
 	s.adoptedAt, s.proposal, s.rejoins = s.host.Now, nil, 0
 	s.settleEnlistment()
+	s.noteEvictions()
 	s.regions = comparison{}
 	s.joinCohort()
 	if s.suspicion, s.recovery = (suspicion{}), nil; config.Primary() != s.host.Self {

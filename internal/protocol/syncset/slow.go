@@ -17,7 +17,9 @@ type slowness struct {
 func (p *primary) advance(disk *progress, to shard.Position, roundTrip time.Duration) {
 	p.observe(disk, roundTrip)
 	if to > disk.synced {
-		disk.synced, disk.owedSince = to, 0
+		if disk.synced, disk.owedSince = to, 0; to >= p.start.Position {
+			disk.delay.hang = hang{}
+		}
 	}
 }
 
@@ -57,13 +59,16 @@ func (p *primary) measureDelays() {
 			mayBeLoad := !o.delay.dueToDisk(p.host.Now)
 			o.delay.shared = mayBeLoad && o.peer.SharesLoad(o.since)
 			o.delay.starved = mayBeLoad && p.host.Peers.Load() > 0 && o.peer.Lateness() > o.delay.smooth/4
+			o.delay.squeezed = o.peer.Busy() && o.peer.OnFullerMachine()
 			disks = append(disks, &o.progress)
 		}
 	}
 	p.measurePair(disks)
+	p.noteStarvedPair()
 	for _, disk := range disks {
+		p.countSpells(disk, disks)
 		switch keepsUp := disk.keepsUpWith(disks); {
-		case keepsUp && disk.delay.starved: // Its delays come and go, so one good moment clears little.
+		case keepsUp && (disk.delay.starved || disk.delay.squeezed): // Its delays come and go, so one good moment clears little.
 			disk.slowFor = max(0, disk.slowFor-Tick/starvedFactor/starvedFactor)
 			p.node.keepsUp(disk.delay)
 		case keepsUp && disk.onlyExcused():
@@ -73,6 +78,18 @@ func (p *primary) measureDelays() {
 			p.node.keepsUp(disk.delay)
 		case disk.delay.blame() > 0:
 			disk.slowFor, disk.delay.soundAt = disk.slowFor+disk.delay.blame(), 0
+		}
+	}
+}
+
+// noteStarvedPair finds out whether both secondaries are short of processor time, while the primary keeps up with
+// the same writes. They then do not excuse each other. Unless their machines show the cause, that takes as long as among busy nodes.
+func (p *primary) noteStarvedPair() {
+	busy := func(o *other) bool { return o.stage == listed && o.peer.Busy() }
+	paired := !p.host.Peers.Busy() && count(p.others, busy) == shard.FullSet-1
+	for _, o := range p.others {
+		if o.delay.paired = paired; paired {
+			o.delay.starved = !o.delay.squeezed
 		}
 	}
 }
@@ -110,7 +127,7 @@ func (d *delay) blame() time.Duration {
 func (disk *progress) keepsUpWith(members []*progress) bool {
 	var slowest time.Duration
 	for _, m := range members {
-		if m != disk {
+		if pair := m.delay.paired && disk.delay.paired; m != disk && !pair {
 			slowest = max(slowest, m.delay.smooth)
 		}
 	}
@@ -122,7 +139,7 @@ func (disk *progress) keepsUpWith(members []*progress) bool {
 func (p *primary) excuseOutages() (found bool) {
 	for _, o := range p.others {
 		if o.stage == listed && (o.fault >= silent || o.peer.Healing()) {
-			*o.delay, o.slowness, o.outpacedFor, found = delay{proven: o.delay.proven}, slowness{}, 0, true
+			*o.delay, o.slowness, o.spells, o.outpacedFor, found = delay{proven: o.delay.proven, hang: o.delay.hang}, slowness{}, spells{}, 0, true
 		}
 	}
 	return found
@@ -142,7 +159,7 @@ func (n *Node) keepsUp(d *delay) {
 // such member did not help, the cause is likely one that they share, such as a link.
 // The member that other shards have just evicted is not its own replacement.
 func (n *Node) slow(d *progress) bool {
-	return d.slowFor >= slowAfter && (d.delay.proven || d.delay.evicted || d.slowFor >= n.slowBar)
+	return d.slowFor >= slowAfter && (d.delay.proven || d.delay.evicted || d.slowFor >= n.slowBar) || d.spells.count >= slowSpells
 }
 
 // benchSlow follows the eviction of a slow member.
@@ -151,6 +168,18 @@ func (n *Node) benchSlow(m shard.Member) {
 		n.slowBar = min(2*max(n.slowBar, slowAfter), maxSlowAfter)
 	}
 	n.bench(m, slowCooldown)
+}
+
+// noteEvictions follows a change of the config. A secondary is not told why another has lost its seat.
+// If it takes over soon afterwards, it tries the followers before that one.
+func (s *Set) noteEvictions() {
+	config := s.copy.Config()
+	for _, m := range s.seated {
+		if !config.Has(m) && config.Primary() == s.term.primary && s.isSecondaryIn(config.Epoch) {
+			s.node.failedTrials.start(m, slowCooldown, s.host.Now)
+		}
+	}
+	s.seated = config.Secondaries()
 }
 
 // noteBacklog takes a node's word on whether its state is so far behind that writes must be slowed.

@@ -24,6 +24,7 @@ type course struct {
 type record struct {
 	boot       shard.BootID
 	wellSince  shard.Instant
+	fullAt     shard.Instant // When it was last on a far fuller machine than this node.
 	seenAt     shard.Instant
 	returnedAt shard.Instant
 	patience   time.Duration // Before its last return.
@@ -52,7 +53,7 @@ func (p *primary) steer() {
 		wait := r.wait(now)
 		if way.urgent {
 			wait = urgentAfter
-		} else if to.Busy() || !p.node.asQuick(to, step.Replaces) {
+		} else if to.Busy() || r.fullAt != 0 && now.Sub(r.fullAt) < fullMemory || !p.node.asQuick(to, step.Replaces) {
 			continue
 		}
 		calm := now.Sub(max(r.wellSince, way.troubledAt)) >= wait && now.Sub(p.adoptedAt) >= stepGap
@@ -120,7 +121,9 @@ func (n *Node) observe(to *peer.Peer) *record {
 	if r.boot != to.Boot || now.Sub(r.seenAt) > candidateSilence || !to.Answers(candidateSilence) || n.benched(to.Member()) {
 		r.boot, r.wellSince = to.Boot, now
 	}
-	r.seenAt = now
+	if r.seenAt = now; to.OnFullerMachine() {
+		r.fullAt = now
+	}
 	return r
 }
 

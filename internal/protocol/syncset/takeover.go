@@ -170,12 +170,20 @@ func (s *Set) reviewPrimary() {
 }
 
 // defersTo reports that the other secondary, if it answers, still has its head start, or is getting through the cohort.
+// In a large cohort the two change places if only the better successor's disk may hang, which saves each shard a swap.
 func (s *Set) defersTo(other shard.Member, witness *peer.Peer) bool {
-	if witness == nil || s.successors()[0] != other || witness.Leaving() {
+	if witness == nil || witness.Leaving() {
 		return false
 	}
 	now, takenAt := s.host.Now, s.cohort.takenAt
-	return now.Sub(s.suspicion.since) < deference+2*witness.Allowance() || takenAt != 0 && now.Sub(takenAt) < reportLife+witness.Slack()
+	atWork := takenAt != 0 && now.Sub(takenAt) < reportLife+witness.Slack()
+	if s.successors()[0] != other {
+		return s.cohort.large() && s.diskMayHang(s.host.Self.Node, reportLife) && atWork
+	}
+	if s.cohort.large() && s.diskMayHang(other.Node, s.cohort.backlog()+witness.Slack()) && !s.diskMayHang(s.host.Self.Node, reportLife) {
+		return false
+	}
+	return now.Sub(s.suspicion.since) < deference+2*witness.Allowance() || atWork
 }
 
 // backedBy asks the other secondary, and reports that this one may go ahead.
