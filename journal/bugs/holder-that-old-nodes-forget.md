@@ -1,6 +1,6 @@
 # A rebuild dropped the writes of a node that an earlier release kept no record of
 
-Status: fixed.
+Status: ended. Programs of those releases can no longer run in a cluster, and the feature level has replaced the rules about them.
 
 **Found by** reading [the fix that brought rosters](k6-unseen-holder.md), and then shown on real processes.
 
@@ -21,4 +21,4 @@ A mark for each node would have made a new layout at every step of an upgrade.
 **Cost.** One more layout at the end of an upgrade. Until then such a rebuild needs the flag and starts a new generation, although usually nothing is lost.
 That includes `0d1d515` and `bf39e06`, which save rosters but do not say so.
 
-**Test.** `TestALostDiskAmongNodesOfAnEarlierReleaseNeedsAnAcceptedLoss`, `TestTheLayoutSaysWhetherEveryNodeIsUpgraded`, `TestARebuildDoesNotPassForAnUpgrade` and `TestNoLossIsReportedOnlyOnceEveryCopyAgrees`.
+**Test.** `TestNoLossIsReportedOnlyOnceEveryCopyAgrees`.

@@ -18,4 +18,4 @@ With three seeds for each pair of disks, in one, three and four regions and with
 
 **What failed.** A longer turn by itself left gaps of 10 to 11 s.
 
-**Test.** `TestP5OutlastsTwoHungDisksOfFourOnSlowedLinks` in `internal/lab/sim`.
+**Test.** `TestP5OutlastsTwoHungDisksOfFiveOnSlowedLinks` in `internal/lab/sim`. It has five nodes, since two of four [now wait for a third](two-hosts-take-no-writes.md).

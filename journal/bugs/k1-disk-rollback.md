@@ -7,9 +7,9 @@ last 0.3 s were lost, or all 8 s in which the members had reached neither their 
 
 One disk could recover a shard, and its witnesses hear of a commit only after the client.
 
-A restarted member now recovers only if every member answers, or two with verified disks. Otherwise it says that it waits, and `cascade recover` lets that one run of it go on.
+A restarted member now recovers only if every member answers, or one can prove that its disk is whole. Otherwise it says that it waits, and `cascade recover` lets that one run of it go on.
 [The journal of witnesses](../witnesses.md#one-disk-is-not-enough) shows that something had to give, and what else was tried.
 
-The cost is [a wait](lone-restarted-member-waits.md), and [two disks that go back together](two-disks-go-back.md) are not covered.
+The cost is [a wait](lone-restarted-member-waits.md). The first fix took the word of any two disks, which missed [two that go back together](two-disks-go-back.md).
 
-`TestS9ALoneRestartedMemberWaitsForASecondDisk` shows it, and `TestRollingBack` now also takes one disk back with no witness at all.
+`TestS9ALoneRestartedMemberWaitsForTheOthers` shows it, and `TestRollingBack` now also takes one disk back with no witness at all.

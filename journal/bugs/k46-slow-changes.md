@@ -10,4 +10,7 @@ The rate now [follows each node's slack](../pace-of-moves.md), so this is left o
 
 One more limit was reported with it, and stands. A doubling refused writes as overloaded while other programs saturated the disk. The `TRIMMED` after a move [is fixed](move-takes-short-log.md).
 
+A paced union was not built. The minute is promised only for the sizes of the scenarios, and any pace has a size that misses it. At 8 MiB a second that would be 960 MiB even with no copy to spare.
+So it would only move the limit, and it would rewrite the one part of the planner that every merge depends on.
+
 `TestAMergeOfWhatAMinuteCopiesEndsInAMinute` shows the first, and is expected to fail.

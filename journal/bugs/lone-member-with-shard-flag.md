@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestOneShardGoesOnFromALoneMember`.
+**Test.** `TestOneShardGoesOnWithoutAMemberAfterALossOfPower`.

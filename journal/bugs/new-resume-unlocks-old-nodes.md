@@ -1,6 +1,6 @@
 # During an upgrade, `restore --resume` undid confirmed deletes
 
-Status: fixed.
+Status: ended. A restore that a release before 3b92399 began is now refused, so the rule below has gone.
 
 **Found by** the tester of the erasing fixes.
 
@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** An unfinished restore must be finished before the upgrade, or after all of it.
 
-**Test.** `TestARestoreRefusesNodesOfAnEarlierRelease` and `TestARestoreWithoutLocksThatHasEveryRowEnds`.
+**Test.** `TestARestoreThatAnEarlierReleaseBeganIsRefused`.

@@ -1,6 +1,6 @@
 # An order from an older `cascade` withdrew `one-region allow`
 
-Status: fixed.
+Status: ended. Programs of those releases can no longer run in a cluster, and the feature level has replaced the rules about them.
 
 **Found by** the tester of backups and upgrades.
 
@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The order is missing until the planner's next round, a quarter of a second. Each order makes one more small read.
 
-**Test.** `TestOnlyAReleaseThatKnowsAnOrderWithdrawsIt` and `TestUpgradeFromEachReleaseFailsNoRequest`.
+**Test.** `TestUpgradeFromEachReleaseFailsNoRequest`.

@@ -1,6 +1,6 @@
 # With nodes of 7647529, a rebuild rolled moved shards back
 
-Status: fixed.
+Status: ended. Programs of those releases can no longer run in a cluster, and the feature level has replaced the rules about them.
 
 **Found by** the second tester of the erasing fixes.
 
@@ -14,4 +14,4 @@ Keeping the layout from old nodes would have cost less, but the store cannot tre
 
 **Cost.** If two of a shard's nodes run an earlier release and start only after the rebuild began, `recover` [asks for `--accept-loss`](late-old-nodes-need-the-flag.md), although it then loses nothing if every node runs. The same holds for a rebuild that an earlier release's command began.
 
-**Test.** `TestCopiesOfAnEarlierReleaseMayHaveBeenRefilled`, `TestCopiesWithNoRecordOfAnUnfinishedRebuildAreNotIntact` and `TestARebuildKeepsItsOriginals`.
+**Test.** `TestCopiesWithNoRecordOfAnUnfinishedRebuildAreNotIntact` and `TestARebuildKeepsItsOrigin`.

@@ -1,6 +1,6 @@
 # A restore missed a node of an earlier release that was down
 
-Status: fixed.
+Status: ended. Programs of those releases can no longer run in a cluster, and the feature level has replaced the rules about them.
 
 **Found by** reading [the check of releases](new-resume-unlocks-old-nodes.md), and then shown on real processes.
 
@@ -14,4 +14,4 @@ Refusing every silent node was simpler, but a large cluster always has one.
 
 **Cost.** In a cluster that is not wholly upgraded, a dead node must be removed first. Nothing stops an operator from adding a node of an earlier release after the check.
 
-**Test.** `TestARestoreRefusesASilentNodeThatMayRunAnEarlierRelease`.
+**Test.** It went with the rule.

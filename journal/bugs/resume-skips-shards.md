@@ -1,6 +1,6 @@
 # `restore --resume` left out the shards that an earlier release had yet to lock
 
-Status: fixed.
+Status: ended. A restore that a release before 3b92399 began is now refused, so the rule below has gone.
 
 **Found by** the tester of the operator's tools.
 
@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One more write in such a run.
 
-**Test.** `TestAShardThatAnEarlierReleaseHadYetToLockGetsItsRows`.
+**Test.** `TestARestoreThatAnEarlierReleaseBeganIsRefused`.

@@ -1,6 +1,6 @@
 # Resuming a restore of 99a3844 brought deleted keys back
 
-Status: fixed.
+Status: ended. A restore that a release before 3b92399 began is now refused, so the rule below has gone.
 
 **Found by** the manual, which admitted it.
 
@@ -13,4 +13,4 @@ Nothing else is safe, since a deleted key leaves no trace once the log is trimme
 
 **Cost.** Such a restore must be finished before the upgrade, or done again in a new cluster, even if no application came near it.
 
-**Test.** `TestARestoreWithoutLocksUndoesNoDelete`.
+**Test.** `TestARestoreThatAnEarlierReleaseBeganIsRefused`.

@@ -1,6 +1,6 @@
 # An upgrade of a two-region cluster condemned the control store
 
-Status: fixed.
+Status: ended. Programs of those releases can no longer run in a cluster, and the feature level has replaced the rules about them.
 
 **Found by** the tester of backups and upgrades.
 
@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A store that goes back past only a `one-region` order, and then gives the same version to the opposite order, is not noticed. The nodes follow its order.
 
-**Test.** `TestALayoutThatWasSavedWithoutAFieldIsMadeWhole`, `TestEveryFieldThatAReleaseWouldDropIsLater` and `TestUpgradeFromEachReleaseFailsNoRequest`.
+**Test.** `TestUpgradeFromEachReleaseFailsNoRequest`.

@@ -13,7 +13,7 @@ import (
 const lobbyShares = 16
 
 // Lobby holds a port's connections that have not yet shown credentials. When it is full, the
-// oldest connection of the source that has the most gives way. That one gets lobbyGrace first,
+// oldest connection of the source that has the most gives way. That one gets LobbyGrace first,
 // unless its source hogs the lobby and has shown no credentials all the while.
 type Lobby struct {
 	mu      sync.Mutex
@@ -105,7 +105,7 @@ func (l *Lobby) dismiss() (grace time.Duration) {
 	}
 	oldest := most.oldest()
 	if most.trusted || most.waiting.Len() <= max(1, l.size/lobbyShares) {
-		grace = lobbyGrace - time.Since(oldest.since)
+		grace = LobbyGrace - time.Since(oldest.since)
 	}
 	if grace <= 0 {
 		l.leave(oldest.conn, false)

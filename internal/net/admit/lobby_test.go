@@ -30,8 +30,8 @@ func TestWhoGivesWayInAFullLobby(t *testing.T) {
 	}{
 		"one machine":          {from: func(byte) string { return "192.0.2.1" }},
 		"one IPv6 network":     {from: func(i byte) string { return net.IP{0: 0x20, 1: 1, 2: 0xd, 3: 0xb8, 15: i}.String() }},
-		"a machine of clients": {from: func(byte) string { return "192.0.2.1" }, trusted: true, wait: lobbyGrace},
-		"many machines":        {from: func(i byte) string { return net.IPv4(192, 0, 2, i/2).String() }, wait: lobbyGrace},
+		"a machine of clients": {from: func(byte) string { return "192.0.2.1" }, trusted: true, wait: LobbyGrace},
+		"many machines":        {from: func(i byte) string { return net.IPv4(192, 0, 2, i/2).String() }, wait: LobbyGrace},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

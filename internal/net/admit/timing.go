@@ -34,8 +34,8 @@ const (
 
 // For lobby.go.
 const (
-	// lobbyGrace outlasts a handshake across the world.
-	lobbyGrace = time.Second
+	// LobbyGrace outlasts a handshake across the world.
+	LobbyGrace = time.Second
 )
 
 // For ration.go.

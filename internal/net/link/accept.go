@@ -53,9 +53,12 @@ func (m *Mesh) openDoor() {
 	m.door.open(m.serve, m.options.Handshakes)
 }
 
-func (m *Mesh) serve(tcp net.Conn, hadTurn bool) {
+func (m *Mesh) serve(tcp net.Conn, endTurn turn) {
 	defer context.AfterFunc(m.ctx, func() { tcp.Close() })()
-	nc, hello, err := m.receiveHello(tcp, hadTurn)
+	nc, hello, err := m.receiveHello(tcp, endTurn != nil)
+	if endTurn != nil {
+		endTurn()
+	}
 	if err != nil {
 		m.turnAway(nc, err)
 		m.door.lobby.Leave(tcp, false)

@@ -21,14 +21,18 @@ type Door struct {
 	helloTimeout time.Duration
 	lobby        *admit.Lobby // Connections in their handshake. Those in line are not.
 	line         line
+	fromLine     slots // Their share of the lobby, which they must not overfill however fast their turns come.
 
 	opened chan struct{}
-	serve  func(tcp net.Conn, hadTurn bool) // Set when it opens. It sees that the connection leaves the lobby.
+	serve  func(net.Conn, turn) // Set when it opens. It sees that the connection leaves the lobby.
 
 	ctx     context.Context // Ends at Close.
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 }
+
+// turn is called when the handshake of a client from the line has ended. Any other connection has nil.
+type turn func()
 
 // NewDoor starts to accept, and returns a Door for Options.Door. Its line holds maxClients.
 func NewDoor(listener net.Listener, maxClients int, logger *slog.Logger) *Door {
@@ -36,10 +40,11 @@ func NewDoor(listener net.Listener, maxClients int, logger *slog.Logger) *Door {
 }
 
 func newDoor(listener net.Listener, maxClients int, logger *slog.Logger, t tuning) *Door {
+	seats := min(max(maxClients, minHandshakes), maxHandshakes)
 	d := &Door{
 		listener: listener, logger: logger, helloTimeout: t.helloTimeout, opened: make(chan struct{}),
-		lobby: admit.NewLobby(min(max(maxClients, minHandshakes), maxHandshakes)),
-		line:  line{room: max(maxClients, minHandshakes), joined: make(chan struct{}, 1)},
+		lobby: admit.NewLobby(seats), fromLine: make(slots, seats*3/4),
+		line: line{room: max(maxClients, minHandshakes), joined: make(chan struct{}, 1)},
 	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.running.Go(d.acceptAll)
@@ -47,17 +52,23 @@ func newDoor(listener net.Listener, maxClients int, logger *slog.Logger, t tunin
 }
 
 // open lets connections in. With nil for turns, none waits.
-func (d *Door) open(serve func(tcp net.Conn, hadTurn bool), turns *admit.Handshakes) {
+func (d *Door) open(serve func(net.Conn, turn), turns *admit.Handshakes) {
 	d.serve = serve
 	d.line.start(turns)
 	close(d.opened)
 	for p := d.line.next(d.ctx); p != nil; p = d.line.next(d.ctx) {
+		d.fromLine <- struct{}{}
+		overdue := time.AfterFunc(admit.LobbyGrace, d.fromLine.give) // So strangers cannot hold the line up.
 		d.running.Go(func() {
 			tcp := p.socket.Conn
 			if d.lobby.Enter(d.ctx, tcp); p.told && d.askAgain(tcp) != nil {
 				tcp.Close() // Which serve then finds.
 			}
-			serve(tcp, true)
+			serve(tcp, func() {
+				if overdue.Stop() {
+					d.fromLine.give()
+				}
+			})
 		})
 	}
 }
@@ -115,7 +126,7 @@ func (d *Door) receive(tcp net.Conn) {
 	case offers(first, patientProtocol, patientField) && d.line.join(tcp, func() { d.lobby.Leave(tcp, false) }):
 		return
 	case d.awaitOpening():
-		d.serve(tcp, false)
+		d.serve(tcp, nil)
 		return
 	}
 	d.lobby.Leave(tcp, false)

@@ -178,8 +178,7 @@ func TestAClientPastAFullLineIsStillServed(t *testing.T) {
 		}
 		past := queue(t, addr, o)
 		expectNone(t, past.notices)
-		paced := admit.NewHandshakes(func() bool { return false }) // As on a node. The whole line at once would overfill the lobby.
-		newTestNet(t).start("a", "", with(t, nodes), func(o *Options) { o.Door, o.Handshakes = door, paced })
+		newTestNet(t).start("a", "", with(t, nodes), func(o *Options) { o.Door = door })
 		next(t, past.welcome)
 	})
 }
@@ -215,5 +214,23 @@ func TestARedisCommandIsNeverTakenForAnOfferToWait(t *testing.T) {
 	got := make([]byte, len(command))
 	if _, err := io.ReadFull(guest, got); err != nil || string(got) != command || offers(got, patientProtocol, patientField) {
 		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+// A machine with many processors gives turns faster than far clients can finish their handshakes.
+func TestTheLineDrivesNoClientOutOfTheLobby(t *testing.T) {
+	door, addr := openPort(t)
+	for range door.line.room {
+		next(t, queue(t, addr, ClientOptions{Silence: patience}).notices)
+	}
+	var served atomic.Int32
+	began, overfull := time.Now(), make(chan time.Duration, 1)
+	go door.open(func(net.Conn, turn) {
+		if int(served.Add(1)) == door.line.room {
+			overfull <- time.Since(began)
+		}
+	}, nil)
+	if took := next(t, overfull); took < admit.LobbyGrace {
+		t.Errorf("the line filled the lobby in %v, although no handshake had ended", took)
 	}
 }

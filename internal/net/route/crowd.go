@@ -74,7 +74,7 @@ func (r *Router) noticed(p *peer, n *connection, notice link.Notice) {
 	}
 	needed, second := r.needs(p), n.noticedAt == 0 && r.inLine()
 	n.notice, n.noticedAt, n.owedFrom = notice, cmp.Or(n.noticedAt, now), 0
-	p.down, p.triedAt = false, now
+	p.down, p.toldToWaitAt = false, now
 	if now.Sub(n.noticedAt) > stallFor {
 		r.reviseOrRefresh(now)
 	}
@@ -120,3 +120,6 @@ func (r *Router) comeHome(now shard.Instant) {
 		r.endSearch(s)
 	}
 }
+
+// engagedAt returns when p was last tried, or kept an attempt in its line.
+func (p *peer) engagedAt() shard.Instant { return max(p.triedAt, p.toldToWaitAt) }

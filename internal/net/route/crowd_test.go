@@ -37,7 +37,7 @@ func TestAClientDoesNotKeepDiallingNodesThatAreOnlySlow(t *testing.T) {
 	r.Do(t.Context(), put("k"), Plan{Timeout: patient})
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	tried := slices.DeleteFunc(slices.Collect(maps.Values(r.peers)), func(p *peer) bool { return p.triedAt == 0 })
+	tried := slices.DeleteFunc(slices.Collect(maps.Values(r.peers)), func(p *peer) bool { return p.engagedAt() == 0 })
 	if len(tried) > 4 { // Its forwarder, one before it knew, and two at the pace of a crowd.
 		t.Errorf("it dialled %d nodes in %v", len(tried), patient)
 	}

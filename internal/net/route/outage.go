@@ -72,7 +72,7 @@ func (r *Router) leavesAt(c *call, p *peer, now shard.Instant) shard.Instant {
 	if c.forwarded && now < p.slowUntil {
 		return nextBeat(troubledAfter, now-shard.Instant(time.Millisecond), r.phase)
 	}
-	if c.gate == nil || since == 0 || r.opts.Forwarder || now.Sub(since) < troubledAfter || now.Sub(p.triedAt) > troubledAfter {
+	if c.gate == nil || since == 0 || r.opts.Forwarder || now.Sub(since) < troubledAfter || now.Sub(p.engagedAt()) > troubledAfter {
 		return now
 	}
 	return nextBeat(now.Sub(since), now-shard.Instant(time.Millisecond), r.phase) // One that waited for this beat keeps it.

@@ -52,7 +52,7 @@ func (r *Router) pastLine(c *call, g *group, now shard.Instant) *peer {
 		var next *peer
 		var turn shard.Instant
 		for _, p := range others[k] {
-			switch turn = max(turn, p.triedAt); {
+			switch turn = max(turn, p.engagedAt()); {
 			case p.inLine():
 				turn = max(turn, joined)
 			case p.conn != nil && p.failed(now):
@@ -60,7 +60,7 @@ func (r *Router) pastLine(c *call, g *group, now shard.Instant) *peer {
 				awaited = awaited || c.open(p) != nil
 			case p.conn != nil:
 				return p
-			case next == nil || p.triedAt < next.triedAt:
+			case next == nil || p.engagedAt() < next.engagedAt():
 				next = p
 			}
 		}

@@ -49,7 +49,8 @@ type peer struct {
 
 	owesSince    shard.Instant // The first write sent to it since it last delivered one, or zero.
 	refusesSince shard.Instant // The first read that it found stale since it last served one, or zero.
-	triedAt      shard.Instant // When an attempt was last queued for it, or it last sent a notice.
+	triedAt      shard.Instant // When an attempt was last queued for it.
+	toldToWaitAt shard.Instant // When it last sent a notice.
 	deliveredAt  shard.Instant // When it last confirmed a write.
 	resumedAt    shard.Instant // When it last did so after a stall.
 	slowUntil    shard.Instant // The end of the wait that it last asked for, as a forwarder.

@@ -66,7 +66,6 @@ func (f *fakeCluster) wantOnlyFarFollowersServe(t *testing.T, r *Router) {
 		n.behave(silent)
 		defer n.heal()
 	}
-	began := r.now()
 	if node := must(t, r, get("k")); node < "n6" {
 		t.Fatalf("%s answered, want a far follower", node)
 	}
@@ -74,12 +73,8 @@ func (f *fakeCluster) wantOnlyFarFollowersServe(t *testing.T, r *Router) {
 	defer r.unlock()
 	for _, member := range r.members(0) {
 		for _, far := range r.forwardersOf(0).far {
-			askedFrom := far.triedAt
-			if far.conn != nil && far.conn.noticedAt != 0 { // A notice from its line has moved that time.
-				askedFrom = began
-			}
-			if member.triedAt != 0 && (far.triedAt == 0 || member.triedAt < askedFrom.Add(hedgeDelay)) {
-				t.Fatalf("%s was asked %v after %s, which had not had its time", member.ID, member.triedAt.Sub(askedFrom), far.ID)
+			if member.triedAt != 0 && (far.triedAt == 0 || member.triedAt < far.triedAt.Add(hedgeDelay)) {
+				t.Fatalf("%s was asked %v after %s, which had not had its time", member.ID, member.triedAt.Sub(far.triedAt), far.ID)
 			}
 		}
 	}

@@ -124,6 +124,17 @@ func TestShortReadsLeaveFrozenFollowers(t *testing.T) {
 
 func TestACrowdStaysWithItsForwardersWhileTheMembersAreStopped(t *testing.T) {
 	t.Parallel()
+	for judged, run := false, 1; !judged; run++ {
+		if run > 20 {
+			t.Fatal("this machine held the forwarder up in every run")
+		}
+		judged = true
+		t.Run("", func(t *testing.T) { judged = stopMembersUnderACrowd(t) })
+	}
+}
+
+// stopMembersUnderACrowd reports false if the forwarder was held up, so that its clients were right to leave.
+func stopMembersUnderACrowd(t *testing.T) (judged bool) {
 	f := newFakeCluster(t)
 	clients := f.crowd(t, 40)
 	for _, r := range clients {
@@ -154,10 +165,11 @@ func TestACrowdStaysWithItsForwardersWhileTheMembersAreStopped(t *testing.T) {
 	switch {
 	case more < int64(len(clients))/2:
 	case silence > answerWithin/2: // A client's question may have spanned two such times.
-		t.Skipf("this machine held the forwarder up for %v, so its clients were right to leave", silence)
+		return false
 	default:
 		t.Errorf("%d clients opened %d more connections", len(clients), more)
 	}
+	return true
 }
 
 // twoGroups gives shard 0 a home of its own, on the last two nodes.

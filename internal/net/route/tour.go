@@ -35,7 +35,7 @@ func (r *Router) visitNext(c *call, now shard.Instant) {
 	}
 	tried := slices.Clone(c.attempts)
 	for _, p := range g.order { // A pass that the budget cut short leaves out nodes that other passes have just asked.
-		if p.refusesSince != 0 && now.Sub(p.triedAt) < calmDialGap && !c.tried(p) && !slices.Contains(t.visited, p) && p.conn != nil {
+		if p.refusesSince != 0 && now.Sub(p.engagedAt()) < calmDialGap && !c.tried(p) && !slices.Contains(t.visited, p) && p.conn != nil {
 			tried = append(tried, attempt{peer: p})
 		}
 	}

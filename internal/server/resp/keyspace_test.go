@@ -18,6 +18,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -91,7 +92,8 @@ func TestScan(t *testing.T) {
 				SCAN 0 MATCH {typed}* TYPE set => ['0' ['{typed}s']]
 				DEL {typed}h {typed}s => :2
 				SET {brief}k v PX 1 => +OK`)
-			eventually(t, "the expired key is gone", func() bool { return c.do("SCAN 0 MATCH {brief}*") == "['0' []]" })
+			time.Sleep(walltime.Tolerance + 5*time.Millisecond) // A lifetime counts from the latest time that the clocks allow.
+			c.play("SCAN 0 MATCH {brief}* => ['0' []]")
 		})
 	}
 	t.Run("a cluster client gets every key or an error", func(t *testing.T) { scanOnClusterPorts(t, cluster, keys) })
