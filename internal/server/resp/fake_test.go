@@ -182,7 +182,7 @@ func (f *fakeCluster) read(req *wire.Request, out *wire.Response) {
 	switch {
 	case req.After > out.Position:
 		out.Refusal = *wire.Refuse(wire.Behind, "everywhere")
-	case req.Verb == wire.Follow:
+	case req.Verb == wire.Follow || req.Verb == wire.Trace:
 		out.Entries = log[req.After:]
 	case req.Verb == wire.Scan:
 		out.Rows = f.scan(req.Range)

@@ -3,7 +3,9 @@ package resp
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -54,6 +56,39 @@ func TestOnlyMaxAgeZeroReadsEachShardApartOnAGatewayOfAgeZero(t *testing.T) {
 	for words, want := range map[string]bool{"": true, "MAXAGE 5000": true, "MAXAGE 0": false} {
 		if o, bad := c.parseReadOptions(bytes.Fields([]byte(words)), nil); bad != nil || o.shared != want {
 			t.Errorf("%q gave %+v, %v", words, o, bad)
+		}
+	}
+}
+
+func TestAnOrderedGatewayDatesAShardsMissesInOneSearch(t *testing.T) {
+	f := newFake()
+	f.run("a=1 b=1") // The gateway has not seen these positions.
+	_, addr := f.serve(t, Options{Gateway: true, Level: func() shard.Level { return shard.Level4 }})
+	c, script := dial(t, addr), ""
+	c.play("CS.ORDER ALL => +OK")
+	for i := range 20 {
+		script += fmt.Sprintf("GET {a}%d => $-1\nGET {b}%[1]d => $-1\n", i)
+	}
+	c.playAtOnce(script)
+	f.locked(func() {
+		if f.forwarded > 8 { // Each shard's first key may be read by itself.
+			t.Errorf("40 misses took %d requests", f.forwarded)
+		}
+	})
+}
+
+func TestAGatewayTellsWhichMissWasJustDeleted(t *testing.T) {
+	f := newFake()
+	f.connect(t).play("SET {a}1 x => +OK\nDEL {a}1 => :1")
+	b := newBackend(Options{Shards: testShards, Local: noCopy{}, Router: f, Gateway: true, Timeout: time.Minute, Level: func() shard.Level { return shard.Level4 }})
+	reads := make([]*job, 3)
+	for i := range reads {
+		reads[i] = &job{shard: shardOfA, step: step{keys: [][]byte{fmt.Append(nil, "{a}", i)}}, result: result{position: 2, rows: make([]shard.Row, 1)}}
+	}
+	b.markChanged(t.Context(), new(view), reads, 1)
+	for i, j := range reads {
+		if j.recent != (i == 1) {
+			t.Errorf("read %d is recent: %t", i, j.recent)
 		}
 	}
 }

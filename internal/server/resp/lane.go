@@ -32,6 +32,8 @@ type lane struct {
 	started share // See startPooled.
 	// exhaustedAt is when a request for these jobs failed after all its time, or zero. See lastChance.
 	exhaustedAt shard.Instant
+	// review, if set, sees the jobs that have shared a request, before ended does.
+	review func([]*job)
 	// ended hears of each job whose result the lane will change no more.
 	ended func(*job)
 	until shard.Instant // If it is set, the jobs that have not started by then are left for another pass.
@@ -95,7 +97,9 @@ func (l *lane) overtime() bool { return l.until != 0 && l.exhaustedAt == 0 && cl
 
 // finish follows the request that some jobs shared.
 func (l *lane) finish(jobs []*job) {
-	l.fenceFailed(jobs)
+	if l.fenceFailed(jobs); l.review != nil {
+		l.review(jobs)
+	}
 	for _, j := range jobs {
 		l.ended(j)
 	}

@@ -115,7 +115,7 @@ func (c *conn) readOwnCopy(jobs []*job) []*job {
 			break
 		}
 		j.keep(nil, &result{shard: j.shard, position: c.response.Position, rows: c.response.Rows})
-		c.markRecent(j)
+		c.markRecent(jobs[:1])
 		c.shared.take(j)
 		j.conclude()
 	}
@@ -135,25 +135,24 @@ func (c *conn) awaitProofs() {
 func (c *conn) readShared(jobs []*job, run func(*lane)) {
 	c.view.arrival = c.shared.at
 	c.runLanes(jobs, func(l *lane) {
-		l.ended = func(j *job) {
-			c.markRecent(j)
-			j.propose()
-		}
+		l.review, l.ended = c.markRecent, (*job).propose
 		run(l)
 	})
 }
 
-// markRecent says whether a read's rows may have changed after the instant.
-func (c *conn) markRecent(j *job) {
-	if j.recent = c.order == acrossShards && c.shared.committed == nil; c.shared.committed == nil {
+// markRecent says whether the rows of some reads of one shard may have changed after the instant.
+func (c *conn) markRecent(reads []*job) {
+	if b := c.server.backend; b.traces() && c.shared.committed != nil {
+		b.markChanged(c.server.ctx, &c.view, reads, (*c.shared.committed)[reads[0].shard])
 		return
 	}
-	if b := c.server.backend; b.traces() {
-		j.recent = b.mayHaveChanged(c.server.ctx, &c.view, j, (*c.shared.committed)[j.shard])
-		return
-	}
-	for i := range j.result.rows {
-		j.recent = j.recent || c.mayBeRecent(shard.Key{Shard: j.shard, Key: j.keys()[i]}, &j.result.rows[i], j.result.position)
+	for _, j := range reads {
+		if j.recent = c.order == acrossShards && c.shared.committed == nil; c.shared.committed == nil {
+			continue
+		}
+		for i := range j.result.rows {
+			j.recent = j.recent || c.mayBeRecent(shard.Key{Shard: j.shard, Key: j.keys()[i]}, &j.result.rows[i], j.result.position)
+		}
 	}
 }
 

@@ -52,7 +52,7 @@ func (c *conn) lane(id shard.ID) *lane {
 		l = &lane{backend: c.server.backend, ctx: c.server.ctx, view: &c.view, held: &c.held, login: &c.login, client: &c.presence, shard: id}
 	}
 	l.jobs, l.urgent, l.beside, l.exhaustedAt, l.blocker = nil, false, false, 0, c.troubles.blocker
-	l.ended, l.until = (*job).conclude, 0
+	l.review, l.ended, l.until = nil, (*job).conclude, 0
 	if c.troubles.fence.end > l.fence.end {
 		l.fence = c.troubles.fence
 	}
