@@ -8,6 +8,6 @@ Status: open.
 
 **Cause.** The cluster port refuses what a library is known to misroute. It takes a nameless one for redis-py 4, which asks `COMMAND` and routes correctly.
 
-**What is left.** Requiring `FCALL` of every nameless library would close it, and would stop the programs of redis-py 4 that work today. It was not built. Spell the command as `FCALL`, or use a newer ioredis.
+**Why no node can avoid it.** The two parts of the pipeline carry no mark of their order, and a misrouted command has the same bytes as one of redis-py 4 with an old map, which must run. Requiring `FCALL` of every nameless library would close it, and would stop the programs of redis-py 4 that work today. It was not built. Spell the command as `FCALL`, or use a newer ioredis.
 
 **Test.** `TestTheClusterPortRefusesWhatANamelessLibraryMayMisroute`, which is expected to fail.

@@ -18,7 +18,7 @@ After two failed attempts it also claims its keys, and the node's other writes t
 and a second at most. With nine counting and six resetting clients on one key through three nodes, `INCR`s fell by 24% in one region and 15% across three.
 
 **Second fix.** A writer on another node could still win every time, so the command got `OVERLOADED`, or `UNKNOWN` if its last attempt took over a second. From feature level 3, the primary evaluates the third attempt, reads included, as it does for collections.
-That cannot be overtaken. It logs the old values with its outcome, so a command whose values are too large for that competes as before. `TestThePrimaryRunsACommandThatKeepsBeingOvertaken` shows it.
+That cannot be overtaken. It logs the old values with its outcome, so a command [with large values](contended-getset-spends-the-receipts.md) competes as before. That one can get `OVERLOADED`, which writes nothing. Like any write, it gets `UNKNOWN` if its commit outlasts its time, and no margin rules that out. `TestThePrimaryRunsACommandThatKeepsBeingOvertaken` shows it.
 
 **Tests.** `TestCommandThatIsAlwaysOvertakenEndsOverloaded`, `TestTurnThatComesTooLateIsNotTaken`, `TestWriterOnTheSameNodeGivesWayToOneThatKeepsLosing` and `TestClaimOfAStuckTransactionEnds`.
 

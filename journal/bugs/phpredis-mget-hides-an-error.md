@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** The server sends an error, and the library does not throw for it in this one command.
 
-**What is left.** A server could close the connection in place of the error. But phpredis gives no name, so every nameless client would lose the error's reason, and might send its pipeline's writes again. It was not built.
+**Why no server can avoid it.** That library returns `false` for any reply to `MGET` that is no array, whatever its words, and so does the same with Redis. It gives no name, so every nameless client would have to get the same reply.
+An error inside an array was tried with a mock server. phpredis 5.3.7 then threw, but redis-py 7.4 returned the error as the key's value, which is a wrong answer.
+That leaves closing the connection. Every nameless client would then lose the error's reason, and might send its pipeline's writes again.
 
 **Test.** `TestPHPThrowsForAFailedReadOfSeveralKeys`, which is expected to fail.

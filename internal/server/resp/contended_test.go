@@ -145,3 +145,24 @@ func TestThePrimaryRunsACommandThatKeepsBeingOvertaken(t *testing.T) {
 		c.expect(commands, replies[len(replies)-1], want)
 	}
 }
+
+func TestALargeOldValueIsNotLoggedAfterAFewLosses(t *testing.T) {
+	t.Parallel()
+	f, losses, large := newFake(), 5, strings.Repeat("v", 10_000)
+	f.apply(put([]byte("a"), []byte(large))[0])
+	f.intercept = func(*wire.Request) *wire.Refusal {
+		if losses--; losses >= 0 {
+			f.apply(put([]byte("a"), []byte(large))[0])
+		}
+		return nil
+	}
+	_, addr := f.serve(t, Options{Timeout: time.Minute, Level: func() shard.Level { return shard.Level3 }})
+	dial(t, addr).play("GETSET a 0 => 'vvv...")
+	f.locked(func() {
+		for _, receipt := range f.receipts {
+			if len(receipt.Outcome) > len(large) {
+				t.Error("a receipt holds the old value")
+			}
+		}
+	})
+}

@@ -12,6 +12,20 @@ import (
 // A transaction that writes and uses collections cannot be rehearsed, since only a copy has their members. The primary
 // evaluates all of it, reads included, and logs what those found in the outcome. So it never starts over, however hot its keys are.
 
+// replyBytesPerLoss bounds the values of any other transaction that goes there because it keeps losing. Members remember
+// those for minutes, in memory that all their shards share. So each lost attempt earns little more than a write's own receipt takes.
+const replyBytesPerLoss = 128
+
+// valueBytes returns how much of the rows that it has read the primary would log.
+func (t *transaction) valueBytes(rows []shard.Row) (bytes int) {
+	if slices.ContainsFunc(t.steps, func(s step) bool { return len(s.keys) > 0 && !s.needsNoValues }) {
+		for i := range rows {
+			bytes += len(rows[i].Value)
+		}
+	}
+	return bytes
+}
+
 func (t *transaction) needsPrimary() bool {
 	return t.changes() && slices.ContainsFunc(t.steps, func(s step) bool { return s.usesCollections() })
 }

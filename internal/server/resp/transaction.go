@@ -114,11 +114,13 @@ func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 	}
 	h, tries := rehearsal{guess: l.now()}, contest{precedence: &l.claims}
 	defer tries.end()
+	valueBytes, mayEscalate := 0, l.level() >= shard.Level3
 	for first, lost := true, -1; first || competing.Err() == nil; first = false {
-		if lost++; lost == lossesBeforeClaim && l.level() >= shard.Level3 { // The primary cannot be overtaken.
+		if lost++; mayEscalate && lost >= lossesBeforeClaim && valueBytes <= lost*replyBytesPerLoss { // The primary cannot be overtaken.
 			if bad := t.runOnPrimary(ctx, l); !tooLarge(bad) {
 				return bad
 			}
+			mayEscalate = false
 		}
 		tries.begin(ctx, keys)
 		// The read may be old, since the write checks it. After a conflict the
@@ -132,7 +134,7 @@ func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 		if !first && competing.Err() != nil {
 			break
 		}
-		h.keys, h.rows = keys, before.rows
+		h.keys, h.rows, valueBytes = keys, before.rows, t.valueBytes(before.rows)
 		ops, writers := h.play(t)
 		ops = slices.Concat(t.watches, ops)
 		if bad := (&step{ops: ops}).check(t.shard, l.shards); bad != nil {
