@@ -24,7 +24,7 @@ var throughGateways = []Scenario{
 	{"gateway-followers", "followers are killed, frozen, stopped and drained behind gateways; no request may fail", withGateways, (*nemesis).breakBehindGateways},
 	{"gateway-members", "members are killed, frozen and cut off behind gateways; no connection may close", withGateways, (*nemesis).breakMembersBehindGateways},
 	{"gateway-faults", "gateways are killed, stopped and frozen, and then everything is killed", withGateways, (*nemesis).breakGateways},
-	{"stock-clients", "Redis clients time out, reconnect and pool as stock libraries do, while their gateway stalls, dies and stops", withGateways, (*nemesis).troubleStockClients},
+	{"stock-clients", "Redis clients time out, reconnect and pool as stock libraries do, while their servers stall, drain, die and stop", withGateways, (*nemesis).troubleStockClients},
 }
 
 // Gateways makes the last of a cluster's gateways linearizable, unless it is the only one, and describes them all.
@@ -173,6 +173,8 @@ func (n *nemesis) troubleStockClients() {
 	n.expect("a write that timed out at a stalled gateway never lands", n.recorder.GiveUp(n.ctx, seen, id, true, g.Pause, g.Resume))
 	end()
 
+	n.troubleFollowers()
+
 	n.expect("a transaction that has lost its watch undoes nothing", n.recorder.LoseWatch(n.ctx, seen, id, func() {
 		defer n.begin("kill %s within a watch", g.Name)()
 		g.Kill()
@@ -185,4 +187,35 @@ func (n *nemesis) troubleStockClients() {
 	stopping.Wait()
 	n.expect("a gateway that stops answers the rest of a pipeline", err)
 	comeBack()
+}
+
+// troubleFollowers is for the stock clients that talk to a node.
+func (n *nemesis) troubleFollowers() {
+	followers := n.pureFollowers()
+	if len(followers) == 0 {
+		n.must(errors.New("every node is a member of some sync set; use more nodes"))
+		return
+	}
+	node, lift := followers[0], func() {}
+	end := n.begin("hold what %s sends for a client's short timeout", node.ID)
+	hold := func() {
+		lift = n.impose(node, fault.Rules{MuteTo: ids(n.others(node))})
+		n.must(node.AwaitFaults())
+	}
+	n.expect("a write that timed out on its way undoes no later one",
+		n.recorder.GiveUp(n.ctx, workload.Gateway{Name: string(node.ID)}, int(n.shard), true, hold, func() { lift() }))
+	end()
+
+	for _, node := range slices.Backward(followers) {
+		err := n.recorder.ChangeOwner(n.ctx, node.Addr, func() {
+			end = n.begin("drain %s between two writes of a key", node.ID)
+			n.order(func(l *placement.Layout) error { return l.Retire(placement.Drained, node.ID) })
+		})
+		if !errors.Is(err, workload.ErrOwnsNothing) {
+			n.expect("a key's writes keep their order when its owner changes", err)
+			n.drainAndRestore(node.ID)
+			end()
+			return
+		}
+	}
 }

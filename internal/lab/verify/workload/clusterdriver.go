@@ -123,28 +123,8 @@ func (c *client) carryToken(ctx context.Context, d *clusterDriver, elsewhere *re
 
 // discover asks any node of the region for the owners.
 func (d *clusterDriver) discover(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
-	conn, err := dialRESP(ctx, d.seeds[d.IntN(len(d.seeds))], d.options.Credentials)
-	if err != nil {
-		return false
-	}
-	defer conn.close()
-	var ranges []reply
-	if conn.pipeline(ctx, [][]string{{"CLUSTER", "SLOTS"}}, func(r reply) { ranges = r.list }) != nil {
-		return false
-	}
-	owners := make([]string, d.Shards)
-	for _, r := range ranges {
-		if !r.is("::*") || !r.list[2].is("$:$*") || r.list[0].number < 0 || r.list[1].number >= shard.MaxShards {
-			return false
-		}
-		node := r.list[2].list
-		for id := int(r.list[0].number) * d.Shards / shard.MaxShards; id <= int(r.list[1].number)*d.Shards/shard.MaxShards; id++ {
-			owners[id] = net.JoinHostPort(string(node[0].text), fmt.Sprint(node[1].number))
-		}
-	}
-	if slices.Contains(owners, "") {
+	owners := d.ownersAt(ctx, d.seeds[d.IntN(len(d.seeds))])
+	if owners == nil {
 		return false
 	}
 	d.owners = owners
@@ -153,6 +133,35 @@ func (d *clusterDriver) discover(ctx context.Context) bool {
 		d.named[addr] = time.Now()
 	}
 	return true
+}
+
+// ownersAt returns the owners that a node names, by shard, or nil.
+func (r *Recorder) ownersAt(ctx context.Context, addr string) []string {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	conn, err := dialRESP(ctx, addr, r.options.Credentials)
+	if err != nil {
+		return nil
+	}
+	defer conn.close()
+	var ranges []reply
+	if conn.pipeline(ctx, [][]string{{"CLUSTER", "SLOTS"}}, func(got reply) { ranges = got.list }) != nil {
+		return nil
+	}
+	owners := make([]string, r.Shards)
+	for _, run := range ranges {
+		if !run.is("::*") || !run.list[2].is("$:$*") || run.list[0].number < 0 || run.list[1].number >= shard.MaxShards {
+			return nil
+		}
+		node := run.list[2].list
+		for id := int(run.list[0].number) * r.Shards / shard.MaxShards; id <= int(run.list[1].number)*r.Shards/shard.MaxShards; id++ {
+			owners[id] = net.JoinHostPort(string(node[0].text), fmt.Sprint(node[1].number))
+		}
+	}
+	if slices.Contains(owners, "") {
+		return nil
+	}
+	return owners
 }
 
 // hangUp closes the connections to nodes that were last named before a time.
