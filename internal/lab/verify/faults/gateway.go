@@ -173,7 +173,8 @@ func (n *nemesis) troubleStockClients() {
 	n.expect("a write that timed out at a stalled gateway never lands", n.recorder.GiveUp(n.ctx, seen, id, true, g.Pause, g.Resume))
 	end()
 
-	n.troubleFollowers()
+	n.holdGivenUpWrite()
+	n.drainBetweenWrites()
 
 	n.expect("a transaction that has lost its watch undoes nothing", n.recorder.LoseWatch(n.ctx, seen, id, func() {
 		defer n.begin("kill %s within a watch", g.Name)()
@@ -189,24 +190,26 @@ func (n *nemesis) troubleStockClients() {
 	comeBack()
 }
 
-// troubleFollowers is for the stock clients that talk to a node.
-func (n *nemesis) troubleFollowers() {
-	followers := n.pureFollowers()
-	if len(followers) == 0 {
-		n.must(errors.New("every node is a member of some sync set; use more nodes"))
+// holdGivenUpWrite cuts the followers of a far region, which forward all its writes, from the primary.
+func (n *nemesis) holdGivenUpWrite() {
+	far := slices.DeleteFunc(n.pureFollowers(), func(node *devcluster.Node) bool { return node.Region == n.primary().Region })
+	if len(far) == 0 {
 		return
 	}
-	node, lift := followers[0], func() {}
-	end := n.begin("hold what %s sends for a client's short timeout", node.ID)
+	last := far[len(far)-1]
+	far = slices.DeleteFunc(far, func(node *devcluster.Node) bool { return node.Region != last.Region })
+	defer n.begin("hold the writes of %s for a client's short timeout", last.Region)()
 	hold := func() {
-		lift = n.impose(node, fault.Rules{MuteTo: ids(n.others(node))})
-		n.must(node.AwaitFaults())
+		n.imposeAll(far, fault.Rules{MuteTo: []shard.NodeID{n.primary().ID}})
+		n.awaitRules()
 	}
 	n.expect("a write that timed out on its way undoes no later one",
-		n.recorder.GiveUp(n.ctx, workload.Gateway{Name: string(node.ID)}, int(n.shard), true, hold, func() { lift() }))
-	end()
+		n.recorder.GiveUp(n.ctx, workload.Gateway{Name: string(last.ID)}, int(n.shard), true, hold, func() { n.imposeAll(far, fault.Rules{}) }))
+}
 
-	for _, node := range slices.Backward(followers) {
+func (n *nemesis) drainBetweenWrites() {
+	for _, node := range slices.Backward(n.pureFollowers()) {
+		var end func()
 		err := n.recorder.ChangeOwner(n.ctx, node.Addr, func() {
 			end = n.begin("drain %s between two writes of a key", node.ID)
 			n.order(func(l *placement.Layout) error { return l.Retire(placement.Drained, node.ID) })
