@@ -16,6 +16,7 @@ type Intent struct {
 	// Roster has the witnesses of the proposed config, if some may be new. It outlasts the epoch, so
 	// that a node which misses that layout can still tell a rebuild of the control store who they are.
 	Roster Roster `json:"roster,omitzero"`
+	Plans  Plans  `json:"plans,omitempty"` // From Level4 on.
 }
 
 // Roster is a shard's holders in one layout.
@@ -26,15 +27,15 @@ type Roster struct {
 
 // Covers reports that i says all that other does.
 func (i Intent) Covers(other Intent) bool {
-	missing := func(node NodeID) bool { return !slices.Contains(i.Nodes, node) }
 	return i.Lacked >= other.Lacked && i.Roster.Layout >= other.Roster.Layout &&
-		(i.Epoch > other.Epoch || i.Epoch == other.Epoch && !slices.ContainsFunc(other.Nodes, missing))
+		(i.Epoch > other.Epoch || i.Epoch == other.Epoch && hasAll(i.Nodes, other.Nodes) && i.Plans.covers(other.Plans))
 }
 
 // Equal reports whether both say the same.
 func (i Intent) Equal(other Intent) bool {
 	return i.Epoch == other.Epoch && i.Lacked == other.Lacked && slices.Equal(i.Nodes, other.Nodes) &&
-		i.Roster.Layout == other.Roster.Layout && slices.Equal(i.Roster.Nodes, other.Roster.Nodes)
+		i.Roster.Layout == other.Roster.Layout && slices.Equal(i.Roster.Nodes, other.Roster.Nodes) &&
+		i.Plans.covers(other.Plans) && other.Plans.covers(i.Plans)
 }
 
 // With returns an Intent that covers both.
@@ -45,7 +46,7 @@ func (i Intent) With(other Intent) Intent {
 			both.Roster = one.Roster
 		}
 		if one.Epoch == both.Epoch {
-			both.Nodes = append(both.Nodes, one.Nodes...)
+			both.Nodes, both.Plans = append(both.Nodes, one.Nodes...), both.Plans.with(one.Plans)
 		}
 	}
 	slices.Sort(both.Nodes)

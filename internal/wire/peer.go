@@ -32,7 +32,7 @@ var constructors = []func() slab{
 	blank[Poll], blank[Polled],
 	blank[SharedRound], blank[SharedAck], blank[SharedProof], blank[WantChanges],
 	// Any version, from shard.Level4 on:
-	blank[FullDeposition], blank[Contended],
+	blank[FullDeposition], blank[Contended], blank[FullClaim],
 }
 
 const (

@@ -53,13 +53,15 @@ func everyMessage() (messages []Message) {
 	for _, construct := range constructors {
 		m := construct().next()
 		fill(reflect.ValueOf(m).Elem(), new(uint64))
-		switch m := m.(type) { // Only their successors carry a roster.
+		switch m := m.(type) { // Only their successors carry these.
 		case *Canvass:
-			m.Intent.Roster = shard.Roster{}
+			m.Intent.Roster, m.Intent.Plans = shard.Roster{}, nil
 		case *Deposition:
-			m.Broken = false
+			m.Broken, m.Intent.Plans = false, nil
+		case *Claim:
+			m.Intent.Plans = nil
 		case *Testimony:
-			m.Intent.Roster = shard.Roster{}
+			m.Intent.Roster, m.Intent.Plans = shard.Roster{}, nil
 		}
 		messages = append(messages, m)
 	}

@@ -73,6 +73,28 @@ type FullDeposition struct{ Deposition }
 func (m *FullDeposition) walk(c *codec) {
 	m.Deposition.walk(c)
 	c.flag(&m.Broken)
+	c.plans(&m.Intent.Plans)
+}
+
+// FullClaim is a Claim with its intent's plans.
+type FullClaim struct{ Claim }
+
+func (m *FullClaim) walk(c *codec) {
+	m.Claim.walk(c)
+	c.plans(&m.Intent.Plans)
+}
+
+func (c *codec) plans(v *shard.Plans) {
+	if c.decoding {
+		*v = nil
+	}
+	list(c, v, shard.MaxIntentNodes)
+	for i := range *v {
+		plan := &(*v)[i]
+		text(c, &plan.By)
+		c.intentNodes(&plan.Drops)
+		number(c, &plan.Witnesses)
+	}
 }
 
 // roster is not a part of intent, since a Canvass has none.

@@ -69,7 +69,7 @@ func (t *truth) checkPublished(p *process, now published) {
 // checkProposal checks who may propose what (S1, S7, S9).
 func (t *truth) checkProposal(p *process, next shard.Config) {
 	c, self := t.cluster, p.core.Self()
-	old := c.store.configAt(t.id, next.Epoch-1)
+	old := c.store.configAt(t.id, p.core.Config(t.id).Epoch)
 	_, listed := old.Listed(self.Node)
 	nodes := shard.Nodes(next.Members)
 	slices.Sort(nodes)

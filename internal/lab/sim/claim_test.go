@@ -72,10 +72,16 @@ func TestS10AnIntentThatLedToASwapIsNotWithdrawn(t *testing.T) {
 	}
 }
 
+// tellOfAForgottenWin is tell for a story in which b has won epoch 2. Below level 4 the others wait, and from then on they skip it.
+func tellOfAForgottenWin(t *testing.T, story string) {
+	t.Helper()
+	tell(t, "cluster nodes=6 level=3"+story+"during 8s epoch=2 primary=b")
+	playSeeds(t, "cluster nodes=6"+story+"within 5s epoch=3 primary=c \n within 3s writable=yes")
+}
+
 // The primary is back before b learns that it has won, so b gives its takeover up.
 func TestS10ASwapOfUnknownOutcomeIsNotWithdrawn(t *testing.T) {
-	tell(t, `
-		cluster nodes=6
+	tellOfAForgottenWin(t, `
 		advance 2s
 		store loses-replies
 		cut-store a c f1 f2 f3
@@ -89,14 +95,12 @@ func TestS10ASwapOfUnknownOutcomeIsNotWithdrawn(t *testing.T) {
 		cut-store b
 		restart-store 1
 		mend-store a c f1 f2 f3
-		during 8s epoch=2 primary=b
 	`)
 }
 
 // The others find its port closed, and have seen nothing of its epoch. But its disk has that epoch's start entry.
 func TestS10ADeadProposerMayHaveWonItsSwap(t *testing.T) {
-	tell(t, `
-		cluster nodes=6
+	tellOfAForgottenWin(t, `
 		store parks
 		pause a
 		within 1s parked=yes
@@ -109,6 +113,5 @@ func TestS10ADeadProposerMayHaveWonItsSwap(t *testing.T) {
 		restart-store 1
 		mend
 		resume a
-		during 8s epoch=2 primary=b
 	`)
 }

@@ -138,7 +138,7 @@ func (p *process) Swap(next shard.Config) {
 	land := func() {
 		wins := s.serves(floor) && heard == s.inQuestion && reflect.DeepEqual(s.held(next.Shard), from)
 		if _, forgot := s.forgotten[next.Shard]; wins && forgot {
-			s.voidForgotten(p, next.Shard)
+			s.voidForgotten(p, next)
 		}
 		if wins {
 			s.put(next)
@@ -154,7 +154,7 @@ func (p *process) Swap(next shard.Config) {
 		}
 	}
 	switch {
-	case s.down || p.node.storeCut || !p.maySwap(next.Shard):
+	case s.down || p.node.storeCut || !p.maySwap(next):
 		return
 	case s.parking:
 		s.parked = append(s.parked, land)

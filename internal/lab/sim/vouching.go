@@ -150,14 +150,19 @@ func (p *process) visit() {
 }
 
 // maySwap is the production rule.
-func (p *process) maySwap(id shard.ID) bool {
-	return p.heard == 0 || p.core.Vouched(id, p.cluster.store.vouchers)
+func (p *process) maySwap(next shard.Config) bool {
+	return p.heard == 0 || p.core.Vouched(next, p.cluster.store.vouchers)
 }
 
 // voidForgotten judges a swap that gives an epoch out again. That is harmless only if no
 // forgotten config has taken effect, and none does later, which the other checks then show.
-func (s *store) voidForgotten(p *process, id shard.ID) {
-	c, history := s.cluster, s.history[id]
+func (s *store) voidForgotten(p *process, next shard.Config) {
+	c, id := s.cluster, next.Shard
+	history := s.history[id]
+	if next.Epoch > s.config(id).Epoch { // It has skipped them.
+		delete(s.forgotten, id)
+		return
+	}
 	kept := 1 + slices.IndexFunc(history, func(config shard.Config) bool { return config.Epoch == s.held(id).Epoch })
 	for _, config := range history[kept:] {
 		primary := c.byID[config.Primary().Node]

@@ -43,6 +43,12 @@ func (c *Core) WitnessesAre(id shard.ID, asked shard.Epoch, stored shard.Witness
 	}
 }
 
+// Proposes reports that a Control.Swap has not been overtaken by another, or by a later config.
+func (c *Core) Proposes(next shard.Config) bool {
+	u := c.unit(next.Shard)
+	return u != nil && u.set.Proposes(next)
+}
+
 // NextWitnesses returns the nodes to store with a shard's last Control.Swap.
 func (c *Core) NextWitnesses(id shard.ID) []shard.NodeID {
 	if u := c.unit(id); u != nil {
@@ -62,9 +68,9 @@ func (c *Core) StoreRestarted(restart shard.Restart) {
 
 // Vouched reports whether a shard's swap may go to a store that has restarted, given the
 // nodes that have vouched for it since (S10). Ask again with each repeat of the swap.
-func (c *Core) Vouched(id shard.ID, vouches shard.Vouches) bool {
-	u := c.woken(id)
-	return u != nil && u.set.Vouched(vouches)
+func (c *Core) Vouched(next shard.Config, vouches shard.Vouches) bool {
+	u := c.woken(next.Shard)
+	return u != nil && u.set.Vouched(next, vouches)
 }
 
 // Corroborators returns the nodes besides its members whose vouching a shard's last call of Vouched has missed.

@@ -63,13 +63,17 @@ func (s *Set) claim() wire.Claim {
 
 // press sends the claim to those of these nodes that have not witnessed it.
 func (s *Set) press(nodes []shard.NodeID) {
-	d, claim := &s.declaration, s.claim()
+	d, full := &s.declaration, wire.FullClaim{Claim: s.claim()}
+	var claim wire.Message = &full.Claim
+	if d.intent.Plans != nil {
+		claim = &full
+	}
 	s.ask(&d.claiming, nodes, func(node shard.NodeID) bool {
 		if !slices.Contains(d.told, node) && !s.witnesses(node) {
 			d.told = append(d.told, node)
 		}
 		return !s.witnesses(node)
-	}, &claim)
+	}, claim)
 }
 
 // giveUp ends a change that is no longer wanted. A swap that was sent may still land, and only a

@@ -33,6 +33,7 @@ type declaration struct {
 
 	holders []shard.NodeID // When the intent was last reviewed.
 	next    []shard.NodeID // Those of the last swap that it sent.
+	swap    shard.Config   // That swap.
 }
 
 // witnessQuorum returns how many of a config's witnesses do as well as most of its members.
@@ -41,7 +42,7 @@ func witnessQuorum(witnesses []shard.NodeID) int { return max(shard.MinSet, len(
 // intend asks for an intent to be saved that names this node and some joiners.
 func (s *Set) intend(joiners ...shard.NodeID) {
 	d := &s.declaration
-	intent := shard.Intent{Epoch: s.copy.Config().Epoch, Nodes: append(joiners, s.host.Self.Node), Roster: s.roster()}
+	intent := shard.Intent{Epoch: s.copy.Config().Epoch, Nodes: append(joiners, s.host.Self.Node), Roster: s.roster(), Plans: s.plans()}
 	d.holders = s.host.Layout.Holders(s.copy.ID)
 	switch {
 	case d.intent.Epoch != intent.Epoch:
@@ -150,14 +151,21 @@ func (s *Set) swapIfWitnessed() {
 	if s.proposing() && s.suspicion.since != 0 && s.lostPrimary() == notLost {
 		return // The primary has answered since the last tick, and the next one gives the takeover up.
 	}
-	if d, config := &s.declaration, s.copy.Config(); s.proposing() && !s.outdated() && s.witnessed() && !s.rewound() && !s.unsure() {
+	if d, config := &s.declaration, s.copy.Config(); s.proposing() && !s.outdated() && s.planCoversProposal() && s.witnessed() && !s.rewound() && !s.unsure() {
 		if !ledBy(s.proposal, s.host.Self.Node) {
 			// Only a bug gets here. A crash keeps the folder's word for its log, which Host.Fail would give up.
 			panic(fmt.Sprintf("S1: %s proposes %v for shard %d", s.host.Self.Node, s.proposal, s.copy.ID))
 		}
 		d.pending, d.sent, d.next = false, config.Epoch, d.holders
-		s.host.Control.Swap(s.proposedConfig())
+		d.swap = s.proposedConfig()
+		s.host.Control.Swap(d.swap)
 	}
+}
+
+// Proposes reports that a config is of the last swap, and that this copy still has the config which that was from.
+func (s *Set) Proposes(next shard.Config) bool {
+	d := &s.declaration
+	return d.sent == s.copy.Config().Epoch && d.swap.Epoch == next.Epoch && !d.swap.Rivals(next)
 }
 
 // ledBy reports that members start with a node, and are each on a node of their own.

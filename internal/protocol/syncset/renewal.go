@@ -35,7 +35,9 @@ func (p *primary) reviewRenewal() {
 // proposedConfig returns the config that the proposal stands for.
 func (s *Set) proposedConfig() shard.Config {
 	next := s.copy.Config().Next(s.proposal)
-	if s.primary != nil && s.primary.sealed() {
+	if s.passing() != nil {
+		next.Epoch = s.copy.Config().Epoch + passStep
+	} else if s.primary != nil && s.primary.sealed() {
 		next.Generation = s.primary.renewal.wanted
 	}
 	return next

@@ -14,6 +14,7 @@ type roll struct {
 	witnesses  []shard.NodeID
 	informants []shard.NodeID
 	checkers   checkers
+	holders    shard.NodesDigest
 }
 
 func (s *Set) roll() *roll {
@@ -23,6 +24,7 @@ func (s *Set) roll() *roll {
 		return r
 	}
 	*r = roll{layout: s.host.Layout, witnesses: witnesses, informants: s.host.Layout.Keepers(s.copy.ID), checkers: s.listCheckers(witnesses)}
+	r.holders = shard.DigestOf(s.host.Layout.Holders(s.copy.ID))
 	for _, node := range slices.Concat(shard.Nodes(s.copy.Config().Members), witnesses) {
 		if !slices.Contains(r.informants, node) {
 			r.informants = append(r.informants, node)

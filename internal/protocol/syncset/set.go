@@ -96,9 +96,9 @@ func (s *Set) Reconfigure() {
 	}
 	// A new generation needs a new term, even under the same primary. So does a member
 	// that it did not choose: the control store was rebuilt, and another primary may
-	// have taken over unseen (S7).
+	// have taken over unseen (S7). One may also have led in an epoch that it has passed over (S10).
 	stranger := func(m shard.Member) bool { return s.primary.find(m) == nil }
-	if s.primary != nil && (config.Primary() != s.host.Self || !s.copy.InGeneration() || slices.ContainsFunc(config.Secondaries(), stranger)) {
+	if s.primary != nil && (config.Primary() != s.host.Self || !s.copy.InGeneration() || config.Epoch == last.to+passStep || slices.ContainsFunc(config.Secondaries(), stranger)) {
 		s.stepDown(config.Primary().Node)
 	}
 	if _, listed := config.Listed(s.host.Self.Node); !listed {
@@ -179,7 +179,9 @@ func (s *Set) outdated() bool { return s.copy.Highest() > s.copy.Config().Epoch 
 // propose swaps the config for one with these members (S1). A swap may be lost,
 // so the caller repeats it until a later config is adopted.
 func (s *Set) propose(members []shard.Member) {
-	members = s.conform(members, s.copy.Config().Members)
+	if members = s.conform(members, s.copy.Config().Members); s.passing() != nil {
+		members = s.passing()
+	}
 	if slices.Equal(members, s.proposal) && s.host.Now.Sub(s.proposedAt) < resendEvery {
 		return
 	}
@@ -223,6 +225,8 @@ func (s *Set) Handle(from *peer.Peer, m wire.Message) bool {
 		s.onCanvass(from, m)
 	case *wire.Claim:
 		s.onClaim(from, m)
+	case *wire.FullClaim:
+		s.onClaim(from, &m.Claim)
 	case *wire.Deposition:
 		s.onDeposition(from, m)
 	case *wire.FullDeposition:

@@ -21,9 +21,9 @@ func (s *Set) Doubts(config shard.Config) bool {
 }
 
 // Vouched reports that no swap of the config can have taken effect before the control
-// store restarted. The vouchers have found nothing missing from it since. If it reports
+// store restarted, or that next is safe even so. The vouchers have found nothing missing from it since. If it reports
 // false, it has asked the other nodes.
-func (s *Set) Vouched(vouches shard.Vouches) bool {
+func (s *Set) Vouched(next shard.Config, vouches shard.Vouches) bool {
 	if s.recovery != nil && s.obstacle() != "" {
 		return false // It may have proposed on the record of its stop, before it heard of the restart.
 	}
@@ -66,7 +66,8 @@ func (s *Set) Vouched(vouches shard.Vouches) bool {
 		return vouched(node) || settled && (s.answeredIntact(node) || everyone && s.answered(node))
 	}
 	quorum := everyone || 2*count(members, s.answeredIntact) >= len(members) && len(list)-count(list, s.answeredIntact) < witnessQuorum(list)
-	return membersVouched || known && quorum && count(intent.Nodes, knowsOfNone) == len(intent.Nodes)
+	unheard := slices.DeleteFunc(slices.Clone(intent.Nodes), knowsOfNone)
+	return membersVouched || known && quorum && (len(unheard) == 0 || len(unheard) == 1 && !secondHand && s.passes(next, unheard[0], intent.Plans))
 }
 
 // answered reports that a node has testified since this one heard of the store's restart.
@@ -85,6 +86,8 @@ type vouching struct {
 	awaited   []shard.NodeID // See uncorroborated.
 	vouchers  int            // Among the witnesses,
 	vouchedAt shard.Instant  // and when they last grew.
+
+	passing []shard.Member // See pass.go.
 
 	doubtsPrimary bool // It may have forgotten a swap of its own. See tail.go.
 	inquiry       question

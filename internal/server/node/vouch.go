@@ -190,8 +190,8 @@ func (n *node) sift(batch []shard.Config) (restart control.Restart, allowed []co
 		restart = v.restart
 		for _, next := range batch {
 			switch from := c.Config(next.Shard); {
-			case from.Epoch+1 != next.Epoch: // It has been overtaken.
-			case !restart.InQuestion() || slices.Contains(v.waived, next.Shard) || c.Vouched(next.Shard, v.vouches):
+			case !c.Proposes(next):
+			case !restart.InQuestion() || slices.Contains(v.waived, next.Shard) || c.Vouched(next, v.vouches):
 				allowed = append(allowed, control.Swap{From: from, Next: next, Witnesses: c.NextWitnesses(next.Shard)})
 			default:
 				unvouched = append(unvouched, from)
