@@ -10,8 +10,9 @@ Status: fixed.
 
 **Fix.** `init` and `cert renew` take `--node-hosts` and `--gateway-hosts`, and put them in the name constraints of the two issuers. The manual's procedures give them, and renewals keep them.
 Domains and networks need no step for each machine, as plain certificates would. Clients keep their `ca.crt`, which a second authority for gateways would not allow.
+The Go client checks no host's name, and would have given its token to a gateway that answered at a node's address. It now holds a gateway to its key's hosts.
 
-**Cost.** Stock clients cannot use an address outside the lists. Servers of earlier releases sign for all their addresses, and so refuse a key that does not cover them.
-A gateway's certificate still bears `node.cascade.internal`, since Go clients of every release ask for that name, and tell the roles apart by the key's usage. Keys that are made [without the lists](keys-without-hosts.md) are as before.
+**Cost.** Stock clients cannot use an address outside the lists, nor Go clients such an address of a gateway. Servers of earlier releases sign for all their addresses, and so refuse a key that does not cover them.
+A gateway's certificate still bears `node.cascade.internal`, since Go clients of every release ask for that name. Keys that are made [without the lists](keys-without-hosts.md) are as before.
 
-**Tests.** `TestAKeySignsOnlyForItsRolesHosts`, `TestAServerSignsForWhatItsKeyAllows` and `TestBadHostsAreRefused`. The test of the Kubernetes manifests runs the manual's `init`.
+**Tests.** `TestAKeySignsOnlyForItsRolesHosts`, `TestAGoClientGivesNoTokenToAGatewayBeyondItsHosts`, `TestAServerSignsForWhatItsKeyAllows` and `TestBadHostsAreRefused`. The test of the Kubernetes manifests runs the manual's `init`.

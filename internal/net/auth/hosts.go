@@ -83,18 +83,33 @@ func (h Hosts) constrain(issuer *x509.Certificate) {
 	}
 }
 
-// signable returns the hosts for a server's certificate. A single one beyond the issuer's constraints would
-// void it. The constraints' own names are added, since one may be a load balancer's.
-func signable(issuer *x509.Certificate, own []string) []string {
-	if len(issuer.PermittedDNSDomains) == 0 {
-		return own
-	}
+// permits reports whether a certificate's name constraints, if it has any, allow a host.
+func permits(issuer *x509.Certificate, host string) bool {
 	permitted := Hosts(slices.Clone(issuer.PermittedDNSDomains))
 	for _, network := range issuer.PermittedIPRanges {
 		permitted = append(permitted, network.String())
 	}
+	return (len(permitted) == 0 || permitted.cover(host)) && !Hosts(issuer.ExcludedDNSDomains).cover(host)
+}
+
+// CheckGatewayAt refuses the verified chain of a gateway that has answered at an address beyond its key's hosts.
+// It bears the nodes' name, and would otherwise get the token of a client that meant to reach a node.
+func CheckGatewayAt(addr string, chain []*x509.Certificate) error {
+	host, _, _ := net.SplitHostPort(addr) // It has been dialled.
+	if host = strings.TrimSuffix(host, "."); host == "" || net.ParseIP(host).IsUnspecified() {
+		return nil // Those stand for this machine.
+	}
+	if OfGateway(chain) && slices.ContainsFunc(chain, func(c *x509.Certificate) bool { return !permits(c, host) }) {
+		return fmt.Errorf("a gateway has answered, and %s is not among the --gateway-hosts of its key", host)
+	}
+	return nil
+}
+
+// signable returns the hosts for a server's certificate. A single one beyond the issuer's constraints would
+// void it. The constraints' own names are added, since one may be a load balancer's.
+func signable(issuer *x509.Certificate, own []string) []string {
 	hosts := slices.DeleteFunc(slices.Concat(own, issuer.PermittedDNSDomains), func(host string) bool {
-		return host == Node.ServerName() || !permitted.cover(host) || Hosts(issuer.ExcludedDNSDomains).cover(host)
+		return host == Node.ServerName() || !permits(issuer, host)
 	})
 	slices.Sort(hosts)
 	return slices.Compact(hosts)

@@ -124,7 +124,7 @@ func (d dialer) dial(ctx context.Context) (net.Conn, Welcome, error) {
 
 // greet returns the connection to close, even with an error.
 func (d dialer) greet(tcp net.Conn) (net.Conn, Welcome, error) {
-	nc, err := secureDialled(tcp, d.hello, d.credentials, d.inLine)
+	nc, err := secureDialled(tcp, d.addr, d.hello, d.credentials, d.inLine)
 	if err != nil {
 		return tcp, Welcome{}, err
 	}

@@ -40,7 +40,7 @@ func (m *Mesh) paceHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 }
 
 // secureDialled puts TLS on a connection to a node, if there are credentials.
-func secureDialled(tcp net.Conn, h Hello, credentials *auth.Credentials, inLine func(Notice)) (net.Conn, error) {
+func secureDialled(tcp net.Conn, addr string, h Hello, credentials *auth.Credentials, inLine func(Notice)) (net.Conn, error) {
 	if credentials == nil {
 		return tcp, nil
 	}
@@ -71,6 +71,9 @@ func secureDialled(tcp net.Conn, h Hello, credentials *auth.Credentials, inLine 
 	state := c.session.ConnectionState()
 	if auth.OfGateway(state.VerifiedChains[0]) && (h.Kind != KindClient || h.To != "") {
 		return nil, refusal("this address is a gateway, not a node")
+	}
+	if err := auth.CheckGatewayAt(addr, state.VerifiedChains[0]); err != nil {
+		return nil, denial(err.Error())
 	}
 	chain := state.PeerCertificates
 	c.keepWhile(judged, credentials, h.Kind, func() bool { return credentials.VerifyDialled(chain) == nil })

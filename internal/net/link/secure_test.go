@@ -2,6 +2,8 @@ package link
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -88,4 +90,32 @@ func TestOnlyServersOfTheClusterArePeers(t *testing.T) {
 	}
 	open := newTestNet(t).start("open", "")
 	expectRefusal(t, open.addr, ClientOptions{Credentials: authtest.Load(t, master.Client("admin"))}, "no node that uses them")
+}
+
+// A connection on loopback stands for one that was diverted.
+func TestAGoClientGivesNoTokenToAGatewayBeyondItsHosts(t *testing.T) {
+	master := auth.Master(t.TempDir())
+	must(t, master.InitFor(auth.Reach{Nodes: auth.Hosts{"nodes.example.com", "10.0.1.0/24"}, Gateways: auth.Hosts{"redis.example.com", "10.0.2.0/24"}}))
+	gateway, err := auth.LoadServer(master.Server(auth.Gateway), auth.Gateway, "")
+	must(t, err)
+	port, err := tls.Listen("tcp", "127.0.0.1:0", gateway.AcceptTLS(false))
+	must(t, err)
+	defer port.Close()
+	go func() {
+		for conn, err := port.Accept(); err == nil; conn, err = port.Accept() {
+			_, _ = io.Copy(io.Discard, conn)
+			conn.Close()
+		}
+	}()
+	for addr, allowed := range map[string]bool{
+		"n1.nodes.example.com:1": false, "10.0.1.7:1": false, "Redis.example.com.:1": true, "10.0.2.7:1": true, "[::1]:1": true, ":1": true,
+	} {
+		tcp, err := net.Dial("tcp", port.Addr().String())
+		must(t, err)
+		conn, err := secureDialled(tcp, addr, Hello{Kind: KindClient}, authtest.Load(t, master.Client("admin")), nil)
+		if (err == nil) != allowed {
+			t.Errorf("a gateway at %s gave %v", addr, err)
+		}
+		cmp.Or(conn, tcp).Close()
+	}
 }
