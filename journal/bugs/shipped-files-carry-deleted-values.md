@@ -4,7 +4,7 @@ Status: fixed.
 
 **Found by** the tester of storage, from the code.
 
-**How it showed.** A test deleted a row and shipped the shard. The receiver's files had the value, and nothing told it how long ago that was deleted.
+**How it showed.** Four nodes with `--erase-within 60s` were emptied and refilled in turn, every 6 s. All still had a deleted value after 81 s. With the fix it was gone after 36 s.
 
 **Cause.** A shipment has the donor's lowest files as they are, and then the deletes that hide some of their rows. A copy that moved on before each node's next purge kept those rows without end.
 

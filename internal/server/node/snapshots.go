@@ -56,7 +56,7 @@ func newSnapshots(ctx context.Context, n *node) *snapshots {
 		measures:   measures{dueAt: map[shard.ID]shard.Instant{}},
 		moves:      transfer.NewThrottle(n.paceOf(n.ID)),
 		donor:      transfer.NewDonor(transfer.Options{Store: n.state, Log: n.log, Hold: n.log.Hold, Budget: budget, Allow: allow, Purged: n.purged}),
-		backups:    transfer.NewDonor(transfer.Options{Store: n.state, Budget: budget, Allow: allow, Purged: n.purged}),
+		backups:    transfer.NewDonor(transfer.Options{Store: n.state, Budget: budget, Allow: allow, Purged: n.purged, MaxAge: 2 * n.purgePeriod()}),
 	}
 }
 

@@ -41,6 +41,8 @@ type Options struct {
 	// Allow reports whether this node has a copy of the shard that is fit to give.
 	// It is asked again before the end of a snapshot is sent.
 	Allow func(shard.ID) bool
+	// MaxAge, unless it is zero, ends a snapshot that has been open for so long, since that keeps deleted rows on the disk.
+	MaxAge time.Duration
 	// Purged returns the time before which all that was deleted has left the store's files, and
 	// whether that is so long ago that they must not travel.
 	Purged func() (until time.Time, overdue bool)
@@ -177,6 +179,8 @@ func (d *Donor) give(ctx context.Context, s *stream, ses *session, cursor state.
 				break
 			}
 			err = errors.New("its copy is no longer fit to give")
+		} else if limit := d.opts.MaxAge; limit > 0 && time.Since(ses.began) > limit {
+			err = fmt.Errorf("it has been read for over %v, and --erase-within allows no more", limit.Round(time.Second))
 		}
 		if err != nil {
 			err = fmt.Errorf("%w: %w", ErrRefused, err)

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -44,5 +46,13 @@ func TestDeletedRowsTravelOnlyWithTheirAgeAndUntilTheyAreOverdue(t *testing.T) {
 		if dated := purged.Sub(until).Abs() < time.Minute; came == overdue || dated == overdue {
 			t.Errorf("overdue: %t; the deleted value came: %t, with the time %v", overdue, came, purged)
 		}
+	}
+}
+
+func TestASlowReaderDoesNotKeepOldFiles(t *testing.T) {
+	donor := NewDonor(Options{Store: storeWith(t, testRows), Budget: rate.NewLimiter(testRows*testValue, chunkBytes), MaxAge: 100 * time.Millisecond})
+	_, err := Read(t.Context(), serve(t, donor), testShard, 0, func(shard.Row) error { return nil }, nil)
+	if !errors.Is(err, ErrRefused) {
+		t.Errorf("a read of about a second gave %v", err)
 	}
 }

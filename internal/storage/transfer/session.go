@@ -12,6 +12,7 @@ import (
 type session struct {
 	id       sessionID
 	shard    shard.ID
+	began    time.Time
 	snapshot *state.Snapshot
 	purged   time.Time // Its files may hold what was deleted since then. Zero if it has none.
 
@@ -51,7 +52,7 @@ func (d *Donor) reserve(id shard.ID, urgent bool) (*session, error) {
 		return nil, ErrBusy
 	}
 	// Drawn at random, so that no other donor or boot takes it for its own.
-	ses := &session{id: sessionID(rand.Uint64() | 1), shard: id, streams: 1}
+	ses := &session{id: sessionID(rand.Uint64() | 1), shard: id, began: time.Now(), streams: 1}
 	d.sessions[ses.id] = ses
 	return ses, nil
 }
