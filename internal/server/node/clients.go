@@ -323,6 +323,9 @@ func (c *client) check(req *wire.Request, shards int) *wire.Refusal {
 	if denial := c.access.Denial(req); denial != nil {
 		return denial
 	}
+	if c.probesClosedPort(req) {
+		return errRedisClosed
+	}
 	req.Restoring = c.access >= auth.Admin
 	return req.Check(shards)
 }

@@ -58,6 +58,18 @@ func (n *node) probeOwner(ctx context.Context, id shard.NodeID) error {
 	return nil // A nil *route.Error would be an error.
 }
 
+var errRedisClosed = wire.Refuse(wire.Unavailable, "this node is stopping, and takes no more Redis clients")
+
+// probesClosedPort reports that a request may be another node's probeOwner, which must fail. A node
+// answers for seconds after it has closed its Redis ports, if its last clients take that long.
+func (c *client) probesClosedPort(req *wire.Request) bool {
+	if req.Verb != wire.Locate || !c.ofNode || c.shared {
+		return false
+	}
+	redis := c.node.redis.Load()
+	return redis != nil && redis.Closing()
+}
+
 // startHandOver answers a wire.HandOver. It takes the place of a read that waits.
 func (c *client) startHandOver(req *wire.Request) {
 	if reads := &c.node.reads; !c.enter(req.Verb, 0) {

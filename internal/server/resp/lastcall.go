@@ -79,7 +79,8 @@ func (c *conn) nextBatch() bool {
 // runs at once, since it may be the start of another, which must not wait until writes are refused.
 func (c *conn) awaitRest() bool {
 	l := &c.lastCall
-	for looks := time.Duration(0); !l.made && (c.awaitsExec() || l.midway && looks*lastCallLook < hiccupTime); looks++ {
+	quiet := min(clock.Now().Sub(c.presence.movedAt), hiccupTime-quietTime) // The server itself may have stood still.
+	for ; !l.made && (c.awaitsExec() || l.midway && quiet < hiccupTime); quiet += lastCallLook {
 		if c.closingFor() > longLastCallTime {
 			break
 		}

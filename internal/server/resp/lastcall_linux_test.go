@@ -3,6 +3,7 @@ package resp
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -153,4 +154,31 @@ func TestAClosingServerWaitsForTheExecOfAnOpenWatch(t *testing.T) {
 		u.expectClosed()
 	}
 	stopAfter(t, Options{}, "WATCH a\r\n", 1).expectClosed()
+}
+
+func TestAClosingServerCountsSilenceFromTheLastReply(t *testing.T) {
+	t.Parallel()
+	node := newUnserved(t, Options{}).accept()
+	socket := &countedReads{Conn: node.stream.socket}
+	node.stream.socket, node.lastCall.midway, node.presence.movedAt = socket, true, clock.Now().Add(-hiccupTime)
+	if node.awaitRest(); socket.reads == 0 || socket.reads > int(quietTime/lastCallLook) {
+		t.Errorf("it looked %d times for the rest of a pipeline that had long ended", socket.reads)
+	}
+}
+
+type countedReads struct {
+	net.Conn
+	reads int
+}
+
+func (c *countedReads) Read(p []byte) (int, error) {
+	c.reads++
+	return c.Conn.Read(p)
+}
+
+// The first wait is for a pipeline to go on, and the second for its end.
+func TestAClosingServersOwnWaitsLeaveTimeToWrite(t *testing.T) {
+	if waits := 2 * (hiccupTime + lastCallLook); closingWriteTime <= waits {
+		t.Errorf("writes start for %v, but may be held for %v", closingWriteTime, waits)
+	}
 }

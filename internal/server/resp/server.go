@@ -303,6 +303,9 @@ func (s *Server) Close() {
 	s.abort()
 }
 
+// Closing reports that Close has begun, so that the server takes no new client.
+func (s *Server) Closing() bool { return s.closing.Load() }
+
 // closingLimit is how long a connection that must close may take to answer.
 func (s *Server) closingLimit() time.Duration {
 	return max(lastCallTime+s.opts.Timeout, longLastCallTime) + lastReplyTime

@@ -165,8 +165,9 @@ const (
 	// acceptPause is the wait after a failed accept, which mostly means that the
 	// process is out of file descriptors.
 	acceptPause = 100 * time.Millisecond
-	// closingWriteTime is how long a server that is closing still starts writes.
-	closingWriteTime = lastCallTime + hiccupTime
+	// closingWriteTime is how long a server that is closing still starts writes. A pipeline may go on after one
+	// hiccup, and its rest runs only after as long a silence.
+	closingWriteTime = 2*hiccupTime + lastCallTime/2
 	// lastReplyTime is how long clients have to take their replies, once all commands have been given up.
 	lastReplyTime = 2 * time.Second
 )
