@@ -39,15 +39,24 @@ func (c *conn) redirect(cmd *command, a args) bool {
 	if cmd.needs != auth.ReadOnly || cmd.run != nil || !c.alone() {
 		return false
 	}
+	if c.mayBePHP() && clock.Now().Sub(c.referredAt) < remindEvery {
+		return false
+	}
 	c.turn.End()
 	owner, referred := owners.Refer(slot, c.referredAt)
 	if !referred || c.stream.arrives(aloneTime) {
 		return false
 	}
-	c.referredAt = clock.Now()
+	if c.referredAt = clock.Now(); c.mayBePHP() {
+		owner = owners.Self()
+	}
 	c.moved(slot, owner)
 	return true
 }
+
+// mayBePHP reports that the client could be phpredis, which before 6.3 crashes at a MOVED to a node that its map lacks.
+// Only this node is sure to be in it. Other libraries take a MOVED to here as cause to renew their maps.
+func (c *conn) mayBePHP() bool { return c.library == unnamed && c.out.protocol == resp2 }
 
 // alone reports that the present command is the only one in hand, and part of no transaction.
 func (c *conn) alone() bool { return c.onlyInHand() && !c.queuing && !c.multi.placed }

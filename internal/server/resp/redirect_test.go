@@ -24,6 +24,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
+const asGoRedis = "CLIENT SETINFO LIB-NAME go-redis => +OK"
+
 func TestOnlyClusterClientsAreRedirected(t *testing.T) {
 	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 6, Regions: 2, Shards: testShards})
 	asked, slot := cluster.Nodes[0], int(slots.SlotOf([]byte("foo")))
@@ -57,6 +59,7 @@ func TestOnlyClusterClientsAreRedirected(t *testing.T) {
 		c := dial(t, n.Addr)
 		c.send(encode("READONLY"))
 		c.expect("READONLY", c.receive(), "+OK")
+		c.play(asGoRedis)
 		eventually(t, n.Name+" serves the key or names its owner", func() bool {
 			got := c.do("GET foo")
 			return got == "'1'" && n.Addr == owner || got == fmt.Sprintf("-MOVED %d %s", slot, owner) && n.Addr != owner
@@ -137,6 +140,7 @@ func (r *region) cutOff(t *testing.T, cut bool) {
 func TestOnlyALoneReadIsRedirected(t *testing.T) {
 	r := newRegion(t, Options{})
 	c, keyed := dial(t, r.addr), strings.NewReplacer("key", r.other, "neighbour", r.neighbour).Replace
+	c.play(asGoRedis)
 	c.playAtOnce(keyed("GET key => $-1\nSET key 1 => +OK\nSET key 2 => +OK\nGET key => '2'"))
 	c.play(keyed(`SET key 3 => +OK
 		WATCH key => +OK
@@ -146,6 +150,18 @@ func TestOnlyALoneReadIsRedirected(t *testing.T) {
 		INCR key => +QUEUED
 		EXEC => ['3' :4]
 		GET key => -MOVED ... neighbour`))
+}
+
+// phpredis gives no name, and crashes if it is sent to a node that its map lacks.
+func TestANamelessClientIsReferredOnlyToTheNodeThatItAsked(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, Options{})
+	c, got := dial(t, r.addr), ""
+	eventually(t, "the client was referred", func() bool {
+		got = c.do("GET %s", r.other)
+		return got != "$-1"
+	})
+	c.expect("the read", got, "-MOVED ... "+r.addr)
 }
 
 func TestAClusterClientsReadsAreLinearizableUnlessTheyNameAPosition(t *testing.T) {

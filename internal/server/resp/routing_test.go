@@ -90,5 +90,5 @@ func TestAWatchThatMightGuardNothingIsRefused(t *testing.T) {
 
 func TestALoneFcallIsRedirectedByItsKey(t *testing.T) {
 	r := newRegion(t, Options{})
-	dial(t, r.addr).play(strings.ReplaceAll("FCALL CS.MGET 1 key 1 key => -MOVED ... ", "key", r.other) + r.neighbour)
+	dial(t, r.addr).play(asGoRedis + strings.ReplaceAll("\nFCALL CS.MGET 1 key 1 key => -MOVED ... ", "key", r.other) + r.neighbour)
 }

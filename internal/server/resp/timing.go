@@ -156,6 +156,8 @@ const (
 	// aloneTime is how long nothing must follow a read, for it to count as alone.
 	aloneTime      = 5 * time.Millisecond
 	dismissalGrace = time.Second
+	// remindEvery spaces out the MOVEDs to this node itself, since a client may never renew its map.
+	remindEvery = time.Second
 )
 
 // For server.go.
