@@ -1,17 +1,24 @@
 # redis-py cannot outlive its only owner
 
-Status: open for a region with one node, and for a redis-py that reads from replicas or gives no name. Fixed otherwise.
+Status: open for a region with one node, and for a redis-py that gives no name. Fixed otherwise.
 
 **Found by** the review of the manual, which admitted it.
 
 **How it showed.** With one shard, or one node in the region, `CLUSTER SLOTS` named one node. redis-py replaces its first addresses by those in the map, so it failed for as long as that node was down.
 
-**Fix.** Where one node owns every slot, redis-py is given up to two more living nodes of the region, as replicas. A client that has sent `READONLY` is not. It would send its reads there, and one could pass the write before it in a pipeline.
-ioredis gives no such sign, so other libraries are told of no replicas.
+**Fix.** Where one node owns every slot, redis-py is given up to two more living nodes of the region. Three forms were built, and tried with redis-py 7.4 on five nodes with one shard, whose owner was killed.
 
-**What is left.** A node in another region would have to be named. Any refresh of the map that asks that node would then move the client to its region for good.
+| They appear as | Outcome |
+|---|---|
+| Replicas of the owner's range | A client that reads from replicas could pass its own write, so it had to be left out, and stayed stranded. The manual also promises that owners have no replicas. |
+| Replicas of an empty range | The asyncio client never revises a node's role. Once a former replica was the only master, every call raised `IndexError`. |
+| **Masters of empty ranges** | Chosen. The plain, RESP3, replica-reading and asyncio clients all went on. |
+
+**What is left, and why.** redis-py keeps only the addresses in its map, so to outlive a region's only node it must be told of another region's. The manual promises that it is not.
+The promise has a reason: a node cannot know its caller's region, so any refresh that asked the far node would move the client there for good.
+Version 4 gives no name, and unknown libraries may reject an empty range.
 
 **Cost.** Such a `CLUSTER SLOTS` probes the shard's other holders in the region, and waits up to 250 ms for them.
+redis-py sends a tag's `SCAN` to all masters unless it is given `target_nodes`. The manual asks for that, and a cluster of one shard now needs it too.
 
 **Tests.** `TestRedisPyIsToldOfMoreThanTheOnlyOwner`. `TestRedisPyIsToldOfASecondNodeInARegionOfOne` is expected to fail.
-In a trial with four nodes and one shard, redis-py 7.4 went on after its owner was killed, and without the fix still failed a minute later. Version 4 gives no name, and fails as before.

@@ -68,27 +68,28 @@ func (c *conn) cluster(a args) {
 	}
 }
 
-// clusterSlots names replicas only as addresses for redis-py, which forgets its first ones. A read
-// would be no quicker there, and could pass the write before it.
+// clusterSlots names no replicas. A read would be no quicker there, and could pass the write before it.
+// redis-py forgets its first addresses, so it is given more as masters of empty ranges, which other libraries may reject.
 func (c *conn) clusterSlots(ranges []slots.Range) {
 	o := &c.out
-	var standbys []placement.Node
-	if c.library == redisPy && !c.readsReplicas {
-		c.await(func() { standbys = c.server.opts.Owners.Standbys(ranges) })
+	if c.library == redisPy {
+		c.await(func() {
+			for i, node := range c.server.opts.Owners.Standbys(ranges) {
+				ranges = append(ranges, slots.Range{First: i + 1, Last: i, Owner: node})
+			}
+		})
 	}
 	o.array(len(ranges))
 	for _, r := range ranges {
-		o.array(3 + len(standbys))
+		host, port := endpoint(r.Owner)
+		o.array(3)
 		o.integer(int64(r.First))
 		o.integer(int64(r.Last))
-		for _, node := range append([]placement.Node{r.Owner}, standbys...) {
-			host, port := endpoint(node)
-			o.array(4)
-			o.text(host)
-			o.integer(port)
-			o.text(c.server.redisID(node.ID))
-			o.pairs(0)
-		}
+		o.array(4)
+		o.text(host)
+		o.integer(port)
+		o.text(c.server.redisID(r.Owner.ID))
+		o.pairs(0)
 	}
 }
 

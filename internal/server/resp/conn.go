@@ -24,12 +24,10 @@ type conn struct {
 	name        string
 	library     library
 	libraryName string
-	// readsReplicas says that the client has sent READONLY, whether or not that counts here.
-	readsReplicas bool
-	login         login
-	done          bool // No further command runs, not even one in the window.
-	silent        bool // No further reply is sent.
-	handedOver    bool // To Options.GoClient, which ends it.
+	login       login
+	done        bool // No further command runs, not even one in the window.
+	silent      bool // No further reply is sent.
+	handedOver  bool // To Options.GoClient, which ends it.
 	// cutOff says that the node was so when a cluster client's batch began, and dismissed
 	// that the client has ever been sent away for that.
 	cutOff, dismissed bool

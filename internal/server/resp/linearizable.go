@@ -176,7 +176,6 @@ func (v *view) plainAge() time.Duration {
 func setReadOnly(readOnly bool) func(*conn, args) {
 	return func(c *conn, _ args) {
 		c.view.setReadOnly(readOnly)
-		c.readsReplicas = readOnly
 		c.out.ok()
 	}
 }

@@ -30,11 +30,14 @@ func namedNodes(t *testing.T, addr string, commands ...string) (addrs []string) 
 		}
 	}
 	ranges, err := client.ClusterSlots(t.Context()).Result() //nolint:staticcheck // It is what redis-py sends.
-	if err != nil || len(ranges) != 1 {
+	if err != nil || len(ranges) == 0 {
 		t.Fatalf("the map is %v: %v", ranges, err)
 	}
-	for _, node := range ranges[0].Nodes {
-		addrs = append(addrs, node.Addr)
+	for _, r := range ranges {
+		if len(r.Nodes) != 1 || len(addrs) > 0 && r.Start <= r.End {
+			t.Fatalf("the map has a replica or a second owner: %v", ranges)
+		}
+		addrs = append(addrs, r.Nodes[0].Addr)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(addrs)))
 }
@@ -44,16 +47,16 @@ func TestRedisPyIsToldOfMoreThanTheOnlyOwner(t *testing.T) {
 	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1})
 	for _, n := range cluster.Nodes {
-		// A node that is slow to answer its probe is left out.
-		for deadline := time.Now().Add(30 * time.Second); len(namedNodes(t, n.RESP, asRedisPy)) != 3; time.Sleep(100 * time.Millisecond) {
-			if time.Now().After(deadline) {
-				t.Fatalf("%s names %v", n.ID, namedNodes(t, n.RESP, asRedisPy))
+		for _, greeting := range [][]string{{asRedisPy}, {asRedisPy, "READONLY"}} {
+			// A node that is slow to answer its probe is left out.
+			for deadline := time.Now().Add(30 * time.Second); len(namedNodes(t, n.RESP, greeting...)) != 3; time.Sleep(100 * time.Millisecond) {
+				if time.Now().After(deadline) {
+					t.Fatalf("after %q, %s names %v", greeting, n.ID, namedNodes(t, n.RESP, greeting...))
+				}
 			}
 		}
-		for _, mayReadReplicas := range [][]string{{asRedisPy, "READONLY"}, {"CLIENT SETINFO LIB-NAME ioredis"}} {
-			if got := namedNodes(t, n.RESP, mayReadReplicas...); len(got) != 1 {
-				t.Errorf("after %q, %s names %v", mayReadReplicas, n.ID, got)
-			}
+		if got := namedNodes(t, n.RESP, "CLIENT SETINFO LIB-NAME ioredis"); len(got) != 1 {
+			t.Errorf("%s names %v to another library", n.ID, got)
 		}
 	}
 }
