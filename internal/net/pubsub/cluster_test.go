@@ -18,6 +18,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 func must(t *testing.T, err error) {
@@ -152,5 +154,28 @@ func TestEachMessageComesOnceThroughFaultsAndAMove(t *testing.T) {
 	sub.Close()
 	if _, err := sub.Receive(ctx); !errors.Is(err, cascade.ErrClosed) {
 		t.Errorf("a closed subscription gave %v", err)
+	}
+}
+
+// A feed that catches up takes its pace from these times.
+func TestMessagesComeWithTheirTimesInTheLog(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1})
+	publisher := dial(t, cluster.Addr())
+	for range 2 {
+		_, err := publisher.Batch(t.Context(), cascade.PublishOp("a", nil))
+		must(t, err)
+		time.Sleep(20 * time.Millisecond)
+	}
+	router, err := route.Dial(t.Context(), cluster.Addrs(), route.Options{})
+	must(t, err)
+	defer router.Close()
+	var entries []shard.Entry
+	eventually(t, "both messages were read", func() bool {
+		interest := &wire.Interest{Listener: 1, Version: 1, Add: []shard.ChannelHash{shard.Channel{Name: "a"}.Hash()}}
+		entries = router.Do(t.Context(), &wire.Request{Verb: wire.Listen, Interest: interest}, route.Plan{}).Response.Entries
+		return len(entries) == 2
+	})
+	if first, second := entries[0].Receipt().Time, entries[1].Receipt().Time; first >= second {
+		t.Errorf("their times are %d and %d", first, second)
 	}
 }

@@ -27,6 +27,7 @@ type feed struct {
 	version   wire.InterestVersion
 
 	after     shard.Position
+	pace      pace
 	asking    chan struct{}      // Closed when the next request is made, or the feed stops. Nil unless somebody waits.
 	interrupt context.CancelFunc // Nil unless the open request may be waiting for a message.
 }
@@ -105,7 +106,7 @@ func (f *feed) run(ctx context.Context) {
 		switch cancel(); {
 		case result.Err == nil:
 			whole, heardAt = false, time.Now()
-			f.take(&result.Response)
+			f.take(ctx, &result.Response)
 		case interrupted:
 		case result.Err.Code == wire.Conflict && !whole:
 			whole = true
@@ -148,12 +149,14 @@ func (f *feed) request(whole bool, cancel context.CancelFunc) *wire.Request {
 	return &wire.Request{Verb: wire.Listen, Shard: f.shard, After: f.after, MaxAge: shard.MaxAge, Interest: in}
 }
 
-func (f *feed) take(answer *wire.Response) {
+func (f *feed) take(ctx context.Context, answer *wire.Response) {
 	for _, e := range answer.Entries {
 		for m := range e.Messages() {
 			f.hub.mu.Lock() // For one message, since it may have thousands of subscribers.
-			f.hub.deliver(f, m, e.Position)
-			f.hub.mu.Unlock()
+			crowded, awaited := f.hub.deliver(f, m, e.Position), f.asking != nil
+			if f.hub.mu.Unlock(); crowded && !awaited {
+				f.pace.keep(ctx, e.Receipt().Time)
+			}
 		}
 	}
 	f.hub.mu.Lock()

@@ -91,7 +91,8 @@ func (h *Hub) Subscribers(c shard.Channel, at shard.Position) (count int) {
 }
 
 // deliver queues a message for its channel's subscribers, and ends those that there is no room for.
-func (h *Hub) deliver(f *feed, logged shard.Message, at shard.Position) {
+// It reports whether any has used a good part of its room.
+func (h *Hub) deliver(f *feed, logged shard.Message, at shard.Position) (crowded bool) {
 	m := &Message{Channel: shard.Channel{Name: string(logged.Channel), Sharded: logged.Sharded}, Payload: bytes.Clone(logged.Payload), Shard: f.shard, Position: at}
 	f.after = max(f.after, at) // Whoever joins before the answer's next message has missed this one, and must read past it.
 	var slow []*Subscription
@@ -102,6 +103,7 @@ func (h *Hub) deliver(f *feed, logged shard.Message, at shard.Position) {
 			slow = append(slow, l.Subscription)
 		default:
 			l.push(m)
+			crowded = crowded || l.queuedBytes > MaxBacklog/crowdedShare || h.queuedBytes > h.opts.Memory/crowdedShare
 		}
 	}
 	for _, s := range slow {
@@ -110,6 +112,7 @@ func (h *Hub) deliver(f *feed, logged shard.Message, at shard.Position) {
 	for h.queuedBytes > h.opts.Memory {
 		h.slowest().end(errSlow)
 	}
+	return crowded
 }
 
 func (h *Hub) slowest() (slowest *Subscription) {
