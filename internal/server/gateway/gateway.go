@@ -61,6 +61,7 @@ type gateway struct {
 	metrics *metrics
 	answers answers
 	clock   atomic.Pointer[clusterClock] // Nil until it serves.
+	touch   touch
 	stopped <-chan struct{}
 }
 
@@ -107,7 +108,10 @@ func Run(ctx context.Context, o Options) (err error) {
 	}
 	defer router.Close()
 	go clock.follow(running)
-	where.Region = router.Region()
+	if where.Region = router.Region(); o.HTTPListen != "" {
+		g.touch.router, g.touch.layout, g.touch.region = router, router.Layout, where.Region
+		go g.touch.follow(running)
+	}
 	return g.serve(ctx, listener, router, clock, where)
 }
 
@@ -187,6 +191,9 @@ func (g *gateway) unready() string {
 	}
 	if silence := clock.silence(); silence > unreadyAfter {
 		return fmt.Sprintf("no node has answered for %v", silence.Round(time.Second))
+	}
+	if g.touch.cutOff() {
+		return "the gateway is cut off: it can read no shard, and only the nodes beside it answer"
 	}
 	return ""
 }

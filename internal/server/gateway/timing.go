@@ -26,4 +26,9 @@ const (
 	longPause = time.Second
 	// unreadyAfter outlasts a change of the node that is asked.
 	unreadyAfter = 3 * time.Second
+
+	// touchEvery is the rest between two checks that the gateway is not cut off.
+	touchEvery = time.Second
+	// touchTimeout covers a hedged read, and a call to a far region.
+	touchTimeout = time.Second
 )
