@@ -135,7 +135,7 @@ func (p *TagPlan) compare(present map[string]item, now shard.WallTime) {
 // It stops at a write with a key that has changed since the plan was made.
 func (p *TagPlan) Apply(ctx context.Context) error {
 	w := tagWriter{cluster: p.cluster, tag: p.tag, searched: p.listedAt, written: map[string]bool{}}
-	err := w.write(ctx, p.steps())
+	err := w.writeAll(ctx, p.steps())
 	if conflicts(err) {
 		err = errors.New("a listed key has been written since the list was made, and that write is kept")
 		if w.writes == 0 {
@@ -156,16 +156,18 @@ type tagStep struct {
 	ops       []shard.Op
 	continues bool
 	version   shard.Position // The key's when it was listed.
+	members   int
+	cost      int // As item.cost has it.
 }
 
 func (p *TagPlan) steps() (steps []tagStep) {
 	for _, key := range slices.Concat(p.Added, p.Replaced) {
 		for _, piece := range p.wanted.items[key].pieces() {
-			steps = append(steps, tagStep{piece.appendOps(nil), piece.continues, p.versions[key]})
+			steps = append(steps, tagStep{piece.appendOps(nil), piece.continues, p.versions[key], len(piece.members), piece.cost()})
 		}
 	}
 	for _, key := range p.Deleted {
-		steps = append(steps, tagStep{ops: []shard.Op{{Kind: shard.OpDelete, Key: []byte(key)}}, version: p.versions[key]})
+		steps = append(steps, tagStep{ops: []shard.Op{{Kind: shard.OpDelete, Key: []byte(key)}}, version: p.versions[key], cost: len(key)})
 	}
 	return steps
 }

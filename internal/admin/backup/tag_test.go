@@ -100,6 +100,28 @@ func TestATagOfManySmallMembersIsPutBackInOneWrite(t *testing.T) {
 	}
 }
 
+// A primary takes no other write while it works on a large one.
+func TestATagThatFitsNoWriteIsPutBackInSmallOnes(t *testing.T) {
+	const members, mostPerWrite = 70_000, 4000
+	c, dir := oneShard(t), t.TempDir()
+	inbox := item{Row: shard.Row{Key: []byte("{u}:inbox"), Type: shard.TypeSortedSet}}
+	for i := range members {
+		inbox.members = append(inbox.members, collection.Member{Name: fmt.Appendf(nil, "message%07d", i), Score: float64(i)})
+	}
+	must(t, c.writeItems(t.Context(), []item{inbox}, nil))
+	_, err := c.Backup(t.Context(), depot.Folder(dir), false)
+	must(t, err)
+	must(t, c.write(t.Context(), shard.Op{Kind: shard.OpDeleteTag, Key: []byte("u")}))
+	before, err := c.PlanTag(t.Context(), folder(dir), "u")
+	must(t, err)
+	must(t, before.Apply(t.Context()))
+	after, err := c.PlanTag(t.Context(), folder(dir), "u")
+	must(t, err)
+	if writes := after.listedAt - before.listedAt; after.Unchanged != 1 || writes < members/mostPerWrite {
+		t.Errorf("%d keys are as they were, after %d writes", after.Unchanged, writes)
+	}
+}
+
 func TestPuttingATagBackUndoesNoDeleteThatFollowedItsList(t *testing.T) {
 	c, dir, key := oneShard(t), t.TempDir(), []byte("{u}gone")
 	putAndDelete := func(between func()) {

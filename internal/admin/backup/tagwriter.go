@@ -24,23 +24,52 @@ type tagWriter struct {
 	written  map[string]bool // From the list through searched.
 }
 
+// writeAll makes one write if that may fit. Otherwise it makes small ones, since a primary takes no other write
+// while it works on a large one, even if it then refuses that.
+func (w *tagWriter) writeAll(ctx context.Context, steps []tagStep) error {
+	members := 0
+	for _, step := range steps {
+		members += step.members
+	}
+	if len(steps) > 0 && members <= shard.MaxWriteVisits {
+		if fitted, err := w.try(ctx, steps); fitted {
+			return err
+		}
+	}
+	for len(steps) > 0 {
+		n, cost := 1, steps[0].cost
+		for ; n < len(steps) && n < shard.MaxBatchKeys && cost+steps[n].cost <= batchBytes; n++ {
+			cost += steps[n].cost
+		}
+		if err := w.write(ctx, steps[:n]); err != nil {
+			return err
+		}
+		steps = steps[n:]
+	}
+	return nil
+}
+
+// try makes one write of some steps, unless it reports that they are too much for one. A single step never is.
+func (w *tagWriter) try(ctx context.Context, steps []tagStep) (fitted bool, _ error) {
+	ops, bytes := w.guarded(steps)
+	if len(steps) > 1 && (len(ops) > shard.MaxBatchKeys || bytes > maxTagWriteBytes) {
+		return false, nil
+	}
+	checks, err := w.stillAbsent(ctx, steps)
+	if err != nil {
+		return true, err
+	}
+	at, err := w.cluster.commit(ctx, append(checks[:max(0, min(len(checks), shard.MaxBatchKeys-len(ops)))], ops...))
+	if err == nil {
+		w.writes, w.last = w.writes+1, at
+	}
+	return !isTooLarge(err) || len(steps) == 1, err
+}
+
 // write halves steps that are too much for one write. Only the primary knows what they would log and look up.
 func (w *tagWriter) write(ctx context.Context, steps []tagStep) error {
-	if len(steps) == 0 {
-		return nil
-	}
-	if ops, bytes := w.guarded(steps); len(steps) == 1 || len(ops) <= shard.MaxBatchKeys && bytes <= maxTagWriteBytes {
-		checks, err := w.stillAbsent(ctx, steps)
-		if err != nil {
-			return err
-		}
-		at, err := w.cluster.commit(ctx, append(checks[:max(0, min(len(checks), shard.MaxBatchKeys-len(ops)))], ops...))
-		if err == nil {
-			w.writes, w.last = w.writes+1, at
-		}
-		if !isTooLarge(err) || len(steps) == 1 {
-			return err
-		}
+	if fitted, err := w.try(ctx, steps); fitted {
+		return err
 	}
 	if err := w.write(ctx, steps[:len(steps)/2]); err != nil {
 		return err
