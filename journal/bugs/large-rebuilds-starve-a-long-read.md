@@ -1,13 +1,15 @@
-# Large rebuilds of a collection can starve a long read
+# Large rebuilds of a collection starved a long read
 
-Status: open.
+Status: fixed.
 
-**Found by** the fix for [a rebuilt operand](replaced-operand-starves-long-read.md), of which it is what is left.
+**Found by** the fix for [a rebuilt operand](replaced-operand-starves-long-read.md), of which it was what was left.
 
-**How it shows.** A collection is replaced with tens of thousands of members during each of a read's eight tries. The read gets `OVERLOADED`. Nothing is lost or wrong.
+**How it showed.** A collection was replaced with tens of thousands of members during each of a read's eight tries. The read got `OVERLOADED`. Nothing was lost or wrong.
 
-**Cause.** A clear drops the collection's tree in the active table, and later writes use its nodes again. So a pin needs a copy, which is made under the shard's lock and therefore ends at 4 MiB.
+**Cause.** A clear drops the collection's tree in the active table, and later writes used its nodes again. So a pin needed a copy, which was made under the shard's lock and therefore ended at 4 MiB.
 
-**Why it is not fixed.** A copy without a bound would let each long read stall its shard's writes and double the table's memory. A table that never reuses a cleared node while it is pinned would need no copy, but its index has one node for each key. That was not built.
+**Fix.** The pin keeps the root of the dropped tree, and later writes take new nodes in the table's index. The pin then finds an element by descending the tree. Nothing is copied, so a pinned read never starts again.
 
-**Test.** `TestAReadOutlastsLargeRebuilds` is expected to fail.
+**Cost.** A rebuild under a long read adds its nodes to the table, which counts them and is flushed sooner.
+
+**Tests.** `TestAReadOutlastsLargeRebuilds` and `TestOverlappingReadsEachKeepTheirOwnMoment`.

@@ -1,6 +1,6 @@
 # A long read failed while one of its collections kept being rebuilt
 
-Status: fixed for a collection that is rebuilt with up to 4 MiB in memory.
+Status: fixed.
 
 **Found by** the tester of clients.
 
@@ -8,9 +8,6 @@ Status: fixed for a collection that is rebuilt with up to 4 MiB in memory.
 
 **Cause.** A read pins its position, and writes leave the pin each element that they replace. Clearing a collection drops all its elements in memory at once, and so voided the pin. The read gave up after eight tries.
 
-**Fix.** Before a clear, the pin gets a copy of what the active table had of that collection. That is made while the write is applied, so it ends at 4 MiB, which is some tens of thousands of members.
-A read that meets such a large rebuild in each of its eight tries is [still shed](large-rebuilds-starve-a-long-read.md) with `OVERLOADED`, and the message names the cause.
-
-**Cost.** A deletion copies up to 4 MiB for each long read of that collection that is under way.
+**Fix.** A clear leaves the pin what the active table had of that collection. That was a copy of up to 4 MiB at first, and is now [the dropped tree itself](large-rebuilds-starve-a-long-read.md).
 
 **Test.** `TestAReadOutlastsACollectionThatKeepsBeingReplaced`.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync"
 
@@ -44,8 +43,6 @@ func (r *reads) query(ctx context.Context, req *wire.Request, out *wire.Response
 	}
 	rows, position, err := r.node.state.Read(req.Shard, req.Keys, out.Rows[:0], arena, &q.view, func() { q.run(req, budget) })
 	switch hideHeads(rows); {
-	case errors.Is(err, state.ErrMoved):
-		out.Refusal = *wire.Refuse(wire.Overloaded, "%v", err)
 	case err != nil || !q.runner.Stopped():
 	case arena.Sparing:
 		arena.Outgrow()

@@ -34,6 +34,10 @@ type hider struct {
 	active, frozen *table
 	nodes          ref // Of active.
 	hidden         int // The rows of the disk that a scan has passed.
+
+	// For a pin: its dropped trees, and the key of the collection that is read.
+	cleared map[string]*elementTree
+	owner   []byte
 }
 
 func (h *hider) inActive(key []byte) bool {
@@ -42,8 +46,20 @@ func (h *hider) inActive(key []byte) bool {
 	}
 	h.sh.mu.RLock()
 	defer h.sh.mu.RUnlock()
-	r := h.active.find(key, h.active.hash(key), false)
-	return r != 0 && r < h.nodes
+	return h.find(key) != 0
+}
+
+// find returns the node that a key had in the active table, or zero. The caller holds sh.mu.
+func (h *hider) find(key []byte) (r ref) {
+	if t, dropped := h.active, h.cleared[string(h.owner)]; dropped != nil {
+		r = t.descend(dropped.root, new(t.sought(key)))
+	} else {
+		r = t.find(key, t.hash(key), false)
+	}
+	if r >= h.nodes {
+		return 0
+	}
+	return r
 }
 
 func (h *hider) inFrozen(key []byte) bool {

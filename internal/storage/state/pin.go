@@ -9,23 +9,35 @@ import (
 )
 
 // pin keeps the elements of a View as they were at one position. Files and the frozen table never
-// change. The active table does, so Apply leaves each pin the rows that it replaces there. The
-// shard's lock guards a pin.
+// change. The active table does, so Apply leaves each pin the rows that it replaces there, and
+// the trees that it drops. The shard's lock guards a pin.
 type pin struct {
 	hider
-	files        *fileSet
-	disk         diskView
-	owners       map[string]bool      // The keys of its collections.
-	replaced     map[string]shard.Row // By element key.
-	cleared      map[string]*pin      // By the key of a collection: a pin with a copy of what the active table had of it.
-	rescuedBytes int64
-	void         bool // One was cleared of which that had too much.
+	files    *fileSet
+	disk     diskView
+	owners   map[string]bool         // The keys of its collections.
+	replaced map[string]shard.Row    // By element key.
+	cleared  map[string]*elementTree // By the key of a collection: what the active table has dropped of it.
+}
+
+// elementTree is what a table has of one collection.
+type elementTree struct {
+	root   ref
+	erased bool // Its elements in older layers are gone.
+}
+
+func (t *table) treeOf(collection []byte) elementTree {
+	tag, erased := t.findTag(collection)
+	if tag == 0 {
+		return elementTree{}
+	}
+	return elementTree{t.root(tag), erased}
 }
 
 // setPin moves the view to the present, and pins that.
 func (v *View) setPin() error {
 	s, sh := v.store, v.sh
-	p := &pin{owners: make(map[string]bool), replaced: make(map[string]shard.Row), cleared: make(map[string]*pin)}
+	p := &pin{owners: make(map[string]bool), replaced: make(map[string]shard.Row), cleared: make(map[string]*elementTree)}
 	sh.mu.Lock()
 	p.hider = hider{sh: sh, active: sh.active.of(elementSection), frozen: sh.frozen.of(elementSection)}
 	if p.active != nil {
@@ -68,11 +80,11 @@ func (v *View) dropPin() {
 // note comes before an effect is applied to the table of elements t.
 func (p *pin) note(t *table, e shard.Effect) {
 	owner := shard.ElementKey(e.Key).Owner()
-	if t == nil || t != p.active || p.void || !p.owners[string(owner)] || p.of(owner) != p {
+	if t == nil || t != p.active || !p.owners[string(owner)] || p.cleared[string(owner)] != nil {
 		return
 	}
 	if e.Kind == shard.ClearElements {
-		p.rescue(e.Key)
+		p.cleared[string(owner)], t.spared = new(t.treeOf(e.Key)), ref(len(t.nodes))
 		return
 	}
 	if _, noted := p.replaced[string(e.Key)]; noted {
@@ -85,58 +97,53 @@ func (p *pin) note(t *table, e shard.Effect) {
 	}
 }
 
-// maxRescuedBytes bounds what a pin copies, within Apply, of the collections that are cleared.
-const maxRescuedBytes = shard.MaxBatchBytes
-
-// rescue copies what the active table had of a collection, which it is about to drop.
-func (p *pin) rescue(collection shard.ElementKey) {
-	t, own := p.active, &table{seed: p.active.seed, elements: newTable(p.active.seed, elementSection)}
-	tag, erased := t.findTag(collection)
-	if erased {
-		own.applyToElements(shard.Effect{Kind: shard.ClearElements, Key: collection}, 0)
-	}
-	p.void = !t.scan(t.root(tag), new(newScanRange(shard.Range{Prefix: collection})), func(r ref) bool {
-		if row, _ := p.before(t.key(r), t.row(r)); row.Exists() {
-			own.applyToElements(shard.Effect{Kind: shard.PutElement, Key: t.key(r), Value: row.Value}, row.Version)
-		} else if r < p.nodes {
-			own.applyToElements(shard.Effect{Kind: shard.DeleteElement, Key: t.key(r)}, 0)
-		}
-		return p.rescuedBytes+own.size() <= maxRescuedBytes
-	})
-	p.rescuedBytes += own.size()
-	p.cleared[string(collection.Owner())] = &pin{
-		hider: hider{sh: p.sh, active: own.elements, frozen: p.frozen, nodes: ref(len(own.elements.nodes))}, files: p.files,
-	}
+// hiderOf returns the hider for one of p's collections.
+func (p *pin) hiderOf(key []byte) hider {
+	h := p.hider
+	h.cleared, h.owner = p.cleared, key
+	return h
 }
 
-// of returns the pin that holds one of p's collections.
-func (p *pin) of(key []byte) *pin { return cmp.Or(p.cleared[string(key)], p) }
-
-// before takes what the active table now says of an element, and returns what it said then.
-func (p *pin) before(key []byte, now shard.Row) (_ shard.Row, decided bool) {
+// lookup is table.lookup for the active table as it was.
+func (p *pin) lookup(key shard.ElementKey) (_ shard.Row, decided bool) {
+	if p.active == nil {
+		return shard.Row{}, false
+	}
 	if row, replaced := p.replaced[string(key)]; replaced {
 		return row, true
 	}
-	if p.active.find(key, p.active.hash(key), false) < p.nodes {
-		return now, true
+	h := p.hiderOf(key.Owner())
+	switch r := h.find(key); {
+	case r == 0:
+		return shard.Row{}, p.treeOf(elementSection.runOf(key)).erased
+	case p.cleared[string(key.Owner())] != nil:
+		return p.active.row(r), true
+	default:
+		return p.active.present(r), true
 	}
-	_, erased := p.active.findTag(elementSection.runOf(key))
-	return shard.Row{}, erased
+}
+
+// treeOf returns the tree that has a collection's pinned elements, and perhaps later ones.
+func (p *pin) treeOf(collection shard.ElementKey) elementTree {
+	if dropped := p.cleared[string(collection.Owner())]; dropped != nil {
+		return *dropped
+	}
+	return p.active.treeOf(collection)
 }
 
 // scanPinned is scanPage under the view's pin.
 func (v *View) scanPinned(key []byte, sc *scanner) error {
 	v.sh.mu.RLock()
-	p := v.pin.of(key)
-	erased := v.gatherPinned(p, sc)
+	p, h := v.pin, v.pin.hiderOf(key)
+	erased := v.gatherPinned(sc)
 	v.sh.mu.RUnlock()
 	files, err := v.store.openRange(&shardState{pinned: p.files}, sc)
 	if err != nil {
 		return err
 	}
-	erased = erased || sc.gatherLive(p.frozen, &p.hider)
+	erased = erased || sc.gatherLive(p.frozen, &h)
 	if slices.SortFunc(sc.overlay, func(a, b shard.Row) int { return sc.compare(a.Key, b.Key) }); !erased {
-		err = sc.offerUnhidden(files, &p.hider)
+		err = sc.offerUnhidden(files, &h)
 	}
 	if sc.finish(); sc.arena.Outgrown() {
 		err = cmp.Or(err, ErrOutgrown)
@@ -145,15 +152,11 @@ func (v *View) scanPinned(key []byte, sc *scanner) error {
 }
 
 // gatherPinned is gatherLive for the active table as it was.
-func (v *View) gatherPinned(p *pin, sc *scanner) (erased bool) {
-	t := p.active
-	tag, erased := t.findTag(sc.tag)
-	if tag == 0 {
-		return false
-	}
+func (v *View) gatherPinned(sc *scanner) (erased bool) {
+	p, t, tree := v.pin, v.pin.active, v.pin.treeOf(sc.tag)
 	live, room := sc.scanRange, sc.room
 	live.liveOnly = true
-	t.scan(t.root(tag), &live, func(r ref) bool {
+	t.scan(tree.root, &live, func(r ref) bool {
 		row := t.row(r)
 		if !row.Exists() || row.Version > v.position {
 			return true
@@ -166,5 +169,5 @@ func (v *View) gatherPinned(p *pin, sc *scanner) (erased bool) {
 			sc.overlay = append(sc.overlay, row)
 		}
 	}
-	return erased
+	return tree.erased
 }

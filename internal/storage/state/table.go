@@ -63,6 +63,7 @@ type table struct {
 	nodes    []node
 	chunks   [][]byte
 	erasures int // Tags that are erased.
+	spared   ref // No cleared node below this is used again, since a pin may still read its tree.
 	bytes    int64
 
 	order    keyOrder
@@ -181,6 +182,19 @@ func (t *table) add(key []byte, hash uint32, kind nodeKind) ref {
 	return r
 }
 
+// supplant gives a row's key a new node, and leaves the old one as it is.
+func (t *table) supplant(old ref) ref {
+	r, was, mask := ref(len(t.nodes)), t.nodes[old], uint32(len(t.slots)-1)
+	i := was.hash & mask
+	for ref(t.slots[i]) != old {
+		i = (i + 1) & mask
+	}
+	t.slots[i] = uint64(was.hash)<<32 | uint64(r)
+	t.nodes = append(t.nodes, node{key: was.key, hash: was.hash, kind: was.kind})
+	t.bytes += nodeBytes
+	return r
+}
+
 func (t *table) place(slot uint64) {
 	mask := uint32(len(t.slots) - 1)
 	i := uint32(slot>>32) & mask
@@ -204,6 +218,9 @@ func (t *table) setRow(key []byte, hash uint32, version shard.Position) (r ref, 
 	if r := t.find(key, hash, false); r != 0 {
 		n := &t.nodes[r]
 		if t.wasCleared(r) {
+			if r < t.spared {
+				r = t.supplant(r)
+			}
 			t.link(t.ensureTag(t.section.runOf(key)), r, key, version)
 			return r, false
 		}

@@ -37,6 +37,18 @@ func (t *table) compare(s *sought, n *node) int {
 	return bytes.Compare(s.key, t.at(n.key))
 }
 
+// descend returns a key's row in a tree, or zero.
+func (t *table) descend(root ref, key *sought) ref {
+	for root != 0 {
+		order := t.compare(key, &t.nodes[root])
+		if order == 0 {
+			break
+		}
+		root = t.nodes[root].children[max(order, 0)]
+	}
+	return root
+}
+
 // insert adds the row r, whose key is given, and returns the tree's new root.
 func (t *table) insert(root, r ref, key *sought) ref {
 	if root == 0 {

@@ -36,11 +36,8 @@ type View struct {
 	key  []byte
 }
 
-// ErrMoved ends a read whose collection is replaced during each attempt, by writes too large for a pin to copy.
-var ErrMoved = errors.New("a collection keeps being replaced while it is read")
-
-// maxPins bounds the attempts at a collection that is replaced during each.
-const maxPins = 8
+// errMoved ends the try that has no pin.
+var errMoved = errors.New("the collection has changed")
 
 // Read is Get, and lets read look at the same position through v. It may call read again, and only the last call counts.
 func (s *Store) Read(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena, v *View, read func()) ([]shard.Row, shard.Position, error) {
@@ -53,7 +50,7 @@ func (s *Store) Read(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena,
 			v.err = ErrOutgrown
 		}
 	}
-	for pins := 0; v.err == ErrMoved && pins < maxPins; pins++ { //nolint:errorlint // It is never wrapped.
+	if v.err == errMoved { //nolint:errorlint // It is never wrapped.
 		if v.err = v.setPin(); v.err == nil {
 			read()
 		}
@@ -113,24 +110,24 @@ func (v *View) Keep(answer []byte) []byte {
 // confirm notes an error unless a collection is as the view first found it. Versions only rise,
 // so it then was in between too. The caller holds sh.mu.
 func (v *View) confirm(key []byte) {
-	moved := v.pin != nil && v.pin.void
-	if v.pin == nil && v.heads != nil && v.sh.point.Position != v.position {
-		head := shard.Row{Key: key}
-		v.store.fromMemory(v.sh, &head, v.arena)
-		moved = head.Version != v.Row(key).Version || v.sh.point.Position.Generation() != v.position.Generation()
+	if v.pin != nil || v.heads == nil || v.err != nil || v.sh.point.Position == v.position {
+		return
 	}
-	if moved && v.err == nil {
-		v.err = ErrMoved
+	head := shard.Row{Key: key}
+	v.store.fromMemory(v.sh, &head, v.arena)
+	if head.Version != v.Row(key).Version || v.sh.point.Position.Generation() != v.position.Generation() {
+		v.err = errMoved
 	}
 }
 
-// layers returns what holds a collection's elements, from the newest down. The caller holds sh.mu.
-func (v *View) layers(key []byte) (active, frozen *table, files *fileSet) {
-	if v.pin != nil {
-		p := v.pin.of(key)
-		return p.active, p.frozen, p.files
+// inActive is table.lookup of v.key, and also returns the older layers. The caller holds sh.mu.
+func (v *View) inActive(hash uint64) (row shard.Row, decided bool, frozen *table, files *fileSet) {
+	if p := v.pin; p != nil {
+		row, decided = p.lookup(v.key)
+		return row, decided, p.frozen, p.files
 	}
-	return v.sh.active.of(elementSection), v.sh.frozen.of(elementSection), v.sh.pinned
+	row, decided = v.sh.active.of(elementSection).lookup(v.key, hash)
+	return row, decided, v.sh.frozen.of(elementSection), v.sh.pinned
 }
 
 // Element returns an element of a large collection.
@@ -139,11 +136,7 @@ func (v *View) Element(key, name []byte) (value []byte, found bool) {
 	v.key = shard.AppendElementKey(slices.Grow(v.key[:0], 2+len(key)+len(name)), key, name)
 	hash := maphash.Bytes(s.seed, v.key)
 	sh.mu.RLock()
-	active, frozen, set := v.layers(key)
-	row, decided := active.lookup(v.key, hash)
-	if decided && v.pin != nil {
-		row, decided = v.pin.of(key).before(v.key, row)
-	}
+	row, decided, frozen, set := v.inActive(hash)
 	if !decided {
 		row, decided = frozen.lookup(v.key, hash)
 	}
