@@ -20,4 +20,15 @@ A write's visit takes up to 5 µs. Each charge is rounded down, so usual pattern
 | Charge the 48 bytes of each member in a list of slices | 4 MiB of short members is promised, and would have been refused. A list of offsets into one buffer takes 6 bytes for each. |
 | Copy members only in the commands that filter | That left three ways to keep a member, one of them wrong. |
 | End every query after 5 s | A read within the limits could then never succeed on a slow device. Only the wait for a place has a deadline. |
-| A message that cancels a call on a shared connection | It needs a new version of the protocol, and would save at most one budget for each connection. Not built. |
+
+## Long queries
+
+A query says `Working` after its first 4,096 visits, and after each further 65,536, which take about 50 ms. A gateway passes that on. Each word is also the moment at which a Redis port asks the kernel whether its client is still there, so no timer is needed.
+A router that hears one withdraws the query from the nodes that have not begun, and hedges only after 250 ms without a word. With two nodes at work, or a gateway, that is 1.5 s. It also withdraws a query that has ended in any way.
+
+| Option | Verdict |
+|---|---|
+| Take a node for busy if it answers other requests | Built first. A router with no other traffic went on to every copy, and two always did the whole work. |
+| Ping a node that is late | A node with a hung disk answers pings. Not built. |
+| Say `Working` by the clock | A copy that is a hundred times slower than the others would keep the query. By visits, one that is five times slower gets a stand-in. |
+| Withdraw from all but the last node to speak | Two starved nodes could take the query from each other for ever. Not built. |

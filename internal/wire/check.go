@@ -28,8 +28,6 @@ func (r *Request) Check(shards int) *Refusal {
 		return r.checkWrite(shards)
 	case List:
 		return r.checkListing(shards)
-	case Withdraw:
-		return Refuse(Invalid, "only a gateway takes a withdrawal")
 	case Renew:
 		if !r.Generation.Renewed() || r.Generation > shard.MaxGeneration {
 			return Refuse(Invalid, "a restore cannot start generation %d", r.Generation)

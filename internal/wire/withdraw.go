@@ -1,5 +1,9 @@
 package wire
 
-// Withdraw tells a gateway that nobody waits any more for the request with the same Call. It has no answer of its
-// own. Only a gateway whose greeting names shard.Level4 is sent it.
+// Withdraw says that nobody waits any more for the request with the same Call: any at a gateway, or a Get with
+// queries at a node. It has no answer of its own. Only an end whose greeting names shard.Level4 is sent it.
 const Withdraw Verb = 40
+
+// Working is a Code that ends no attempt. It says that a long query is getting on, and its answer is still to come.
+// Only a client whose greeting names shard.Level4 is sent it.
+const Working Code = 0x7d

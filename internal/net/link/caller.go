@@ -38,6 +38,13 @@ func CallerOf(nc net.Conn) (caller Caller) {
 	return caller
 }
 
+// ClosedHere reports that this end has closed a socket. The kernel then tells nothing of its caller.
+func ClosedHere(nc net.Conn) bool {
+	_, closed := bare(nc).(syscall.Conn)
+	withSocket(nc, func(int) { closed = false })
+	return closed
+}
+
 // Silence returns the time since the last bytes came, or zero where the kernel does not tell.
 func (c *Conn) Silence() time.Duration { return CallerOf(c.socket.Conn).Silent }
 

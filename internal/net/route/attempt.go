@@ -40,6 +40,7 @@ type call struct {
 	young     bool          // Its session is so new that every copy may have to wait for a proof.
 	direct    bool          // The write's attempt passes its forwarder by: see direct.go.
 	urgent    bool          // A write that waits for no company.
+	workedAt  shard.Instant // When a node last said wire.Working.
 	sentAt    shard.Instant // Of the write's last attempt.
 	startBy   shard.Instant // The deadline that that attempt carries.
 	briefOn   *briefs       // Counts that attempt while it is open, or is nil.
@@ -78,8 +79,9 @@ const (
 )
 
 type attempt struct {
-	peer  *peer
-	stage stage
+	peer    *peer
+	stage   stage
+	working bool // The node has said wire.Working.
 }
 
 // maxKeptBody is the largest buffer that a recycled call keeps.

@@ -29,6 +29,8 @@ type Plan struct {
 	Postmark func(grace time.Duration) shard.Postmark
 	// AskAlways has Wanted asked before quick repeats too. They only seem quick if a pause has stopped the clock.
 	AskAlways bool
+	// Audience, if set, is for a Get with queries. It is asked under the router's lock. Do takes it from its context.
+	Audience Audience
 	// Single says that a read is all that its caller submits before it waits. Submit may then send it itself.
 	Single bool
 	// Relayed says that the caller is another router, which stops listening at the same deadline. A call

@@ -76,7 +76,7 @@ func TestAReadInABacklogPausesLonger(t *testing.T) {
 	now := r.now()
 	for open, wantLong := range map[int]bool{10: false, 20_000: true} {
 		c := r.newCall(get("k"), Plan{}, make(waiter, 1), now)
-		c.attempts, r.openReads = []attempt{{r.peers["n3"], sent}}, open
+		c.attempts, r.openReads = []attempt{{peer: r.peers["n3"], stage: sent}}, open
 		r.pause(c, firstReadPause, now)
 		if pause := r.agenda.calls[c.slot].due.Sub(now); pause > maxPause != wantLong {
 			t.Errorf("among %d reads, one pauses for %v", open, pause)
@@ -96,7 +96,7 @@ func TestReadsThatWaitedForAnotherNodeAreNoSignOfAQueue(t *testing.T) {
 		g.open.Store(leastOpen)
 		for range 3 {
 			c := r.newCall(req, Plan{}, make(waiter, 1), now)
-			c.attempts = []attempt{{r.peers["n3"], sent}, {r.peers["n4"], sent}}
+			c.attempts = []attempt{{peer: r.peers["n3"], stage: sent}, {peer: r.peers["n4"], stage: sent}}
 			now = now.Add(troubledAfter)
 			r.succeed(c, r.peers[server], new(wire.Response), now)
 		}

@@ -119,7 +119,7 @@ func (r *Router) greeted(p *peer, n *connection, conn *link.Conn, welcome link.W
 	n.clock = newNodeClock(sample{welcome.Asked, welcome.Clock, r.now()})
 	n.clock.lead, n.clock.shared = lead{welcome.Wall, n.clock.steadySince}, r.sharesMachine(p, welcome)
 	n.greeted, n.link, n.owedFrom = true, conn, 0
-	n.takesWithdrawals = p.gateway && welcome.Level >= shard.Level4
+	n.takesWithdrawals = welcome.Level >= shard.Level4
 	if r.crowd.home = false; n.noticedAt != 0 && r.crowded(r.now()) {
 		n.noticedAt = r.now()
 		r.crowd.busy(r.now())

@@ -24,6 +24,10 @@ func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
 		}
 		return // It ended first.
 	}
+	if response.Code == wire.Working {
+		r.working(c, p, now)
+		return
+	}
 	c.noteSlowAnswer(response, now)
 	if c.overtaken == p.conn && response.Code == wire.OK && response.Outcome.Unpack().Failure != shard.NoFailure {
 		// If the repeat went to the same node, this may be its answer, so it is asked again.

@@ -185,6 +185,10 @@ func (r *Router) startRead(c *call, now shard.Instant) {
 // hedge adds an attempt to a read that is slow, refused or rested. Only the group's
 // reader may be asked without a charge to the budget.
 func (r *Router) hedge(c *call, now shard.Instant) {
+	if until := c.leftAloneUntil(); now < until {
+		r.schedule(c, until, now)
+		return
+	}
 	if r.gateways != nil && now.Sub(c.began) > slowWrite {
 		r.questionGateway(c.shard, now)
 	}
@@ -268,9 +272,6 @@ func (r *Router) worthADial(c *call, now shard.Instant) bool {
 func (r *Router) nextInPass(c *call, now shard.Instant) *peer {
 	if primary := r.primary(c.shard); c.otherFarBehind && primary != nil && !c.tried(primary) {
 		return primary // Only it can say that the position does not exist.
-	}
-	if c.keepsNodesBusy(now) {
-		return nil
 	}
 	g := r.readersOf(c.shard, now)
 	var p *peer

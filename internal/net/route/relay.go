@@ -29,12 +29,20 @@ func (c *call) noteRefusal(p *peer, refusal wire.Refusal) {
 	}
 }
 
-// withdraw comes before c's end, and tells the gateways that still work on it. answered may be nil.
+// withdraw comes before c's end, and tells those that still work on it. answered may be nil.
 func (r *Router) withdraw(c *call, answered *peer) {
 	for _, a := range c.attempts {
-		if n := a.peer.conn; a.peer != answered && a.stage == sent && n != nil && n.takesWithdrawals && r.now() < c.deadline {
-			n.withdrawals = (&wire.Request{Call: c.id, Verb: wire.Withdraw}).Append(n.withdrawals)
-			n.signal()
+		if a.peer != answered {
+			r.withdrawFrom(c, a)
 		}
+	}
+}
+
+// withdrawFrom tells a gateway of any call before its deadline, which it knows. A node is told only of a query, since all else costs it little.
+func (r *Router) withdrawFrom(c *call, a attempt) {
+	n := a.peer.conn
+	if a.stage == sent && n != nil && n.takesWithdrawals && (a.peer.gateway && r.now() < c.deadline || !a.peer.gateway && c.query) {
+		n.withdrawals = (&wire.Request{Call: c.id, Verb: wire.Withdraw}).Append(n.withdrawals)
+		n.signal()
 	}
 }

@@ -48,8 +48,10 @@ const (
 	// dialAfter is how much waiting is worth a handshake.
 	dialAfter      = 250 * time.Millisecond
 	firstReadPause = 20 * time.Millisecond
-	// longQuery is about how long a query takes that spends all its visits.
-	longQuery    = 3 * time.Second
+	// A node that has said that it works on a query has workingGap to say so again, which is five times what that takes.
+	// Two such nodes, or a gateway, have stalledQuery.
+	workingGap   = 250 * time.Millisecond
+	stalledQuery = 1500 * time.Millisecond
 	reviewEvery  = 500 * time.Millisecond // How often a group looks for a better reader.
 	shunFor      = time.Second
 	probationFor = 2 * time.Second // After that, in which one review is not enough.

@@ -50,6 +50,9 @@ func (r *Router) Do(ctx context.Context, req *wire.Request, plan Plan) Result {
 		expired.Shard = req.Shard
 		return Result{Shard: req.Shard, Err: expired}
 	}
+	if len(req.Queries) > 0 {
+		plan.Audience = AudienceOf(ctx)
+	}
 	w := waiters.Get().(waiter)
 	defer waiters.Put(w)
 	return Await(ctx, r, w, r.Submit(req, plan, w))

@@ -191,6 +191,9 @@ func (c *goClient) pass(req *wire.Request, arrival shard.Instant) *wire.Refusal 
 	if req.IsRead() {
 		req.MaxAge = ageLeft(req.MaxAge, c.sent, arrival)
 	}
+	if len(req.Queries) > 0 && c.level >= shard.Level4 {
+		plan.Audience = route.Tell(c.outbox.conn, t.call)
+	}
 	p := sparePassed.Get().(*passed)
 	*p = passed{client: c, ticket: t, keys: keysOf(req), arrival: arrival}
 	c.places.noteRouted(t.call, c.router.Submit(req, plan, p))

@@ -14,6 +14,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/protocol/collection"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -49,7 +50,7 @@ func startScripted(t *testing.T, trouble script) string {
 				for len(frame) > 0 && err == nil {
 					var req wire.Request
 					frame, err = req.Decode(frame)
-					if out := usualAnswer(&req, layout); req.Shard == healthy || req.Verb == wire.Time || trouble(id, &req, out) {
+					if out := usualAnswer(&req, layout); req.Shard == healthy && req.Verb != wire.Withdraw || req.Verb == wire.Time || trouble(id, &req, out) {
 						_ = conn.Send(out.Append(nil))
 					}
 				}
@@ -119,6 +120,27 @@ func TestADeadShardTakesNoRoomFromOthers(t *testing.T) {
 			expectServed(t, router, healthy)
 		})
 	}
+}
+
+func TestAGatewayPassesOnAQuerysProgressAndItsWithdrawal(t *testing.T) {
+	var withdrawn atomic.Bool
+	router := dialRouter(t, startScripted(t, func(_ shard.NodeID, req *wire.Request, out *wire.Response) bool {
+		switch req.Verb {
+		case wire.Withdraw:
+			withdrawn.Store(true)
+		case wire.Get:
+			out.Code = wire.Working
+		}
+		return req.Verb != wire.Withdraw
+	}))
+	req := request(wire.Get, troubled)
+	call, _ := collection.Parse([][]byte{[]byte("smembers"), req.Keys[0]})
+	req.Queries = []shard.Command{call.Append(nil, shard.RESP2)}
+	result := router.Do(route.WithAudience(t.Context(), func() bool { return false }), req, route.Plan{Timeout: time.Minute})
+	if !errors.Is(result.Err, context.Canceled) {
+		t.Fatalf("its audience was not asked: %v", result.Err)
+	}
+	eventually(t, "the node was told", withdrawn.Load)
 }
 
 func TestARequestEndsWithItsCaller(t *testing.T) {

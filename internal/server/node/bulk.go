@@ -20,8 +20,8 @@ func (b bulk) leave() { <-b }
 // never made in the line of a connection's requests. See journal/final-check-of-features.md.
 func mayBeLong(req *wire.Request) bool { return req.Verb == wire.Get && len(req.Queries) > 0 }
 
-// enterInTime is enter for a long query, and reports whether that has a place. Nothing tells a node that one caller
-// on a shared connection has given up. So the wait is bounded, or the line could hold hours of work for nobody.
+// enterInTime is enter for a long query, and reports whether that has a place. A node does not always learn
+// that a caller has given up. So the wait is bounded, or the line could hold hours of work for nobody.
 func (b bulk) enterInTime(ctx context.Context, arrival shard.Instant) bool {
 	select {
 	case b <- struct{}{}:

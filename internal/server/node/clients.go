@@ -41,6 +41,7 @@ type client struct {
 	shared bool         // It is a forwarder's, and carries many clients' writes.
 	from   shard.NodeID // That forwarder.
 	ofNode bool         // It is a node's, for forwarding or for Redis clients.
+	level  shard.Level  // The newest that it supports.
 
 	// The reading goroutine's own.
 	*workspace            // Nil between frames, unless answers are gathering.
@@ -60,6 +61,7 @@ type client struct {
 	later    sync.Mutex // Reads that had to wait answer one at a time.
 	listing  sync.Mutex // So do listings, apart from those.
 	querying bulk       // And so do long queries.
+	queries  openQueries
 	waiting  places
 	// Watches read the log, and must not hold up reads.
 	readRoom, watchRoom waitRoom
@@ -70,7 +72,7 @@ type client struct {
 func (n *node) serveClient(ctx context.Context, conn *link.Conn, hello link.Hello) {
 	ctx, cancel := context.WithCancel(ctx)
 	conn.Defer(cancel)
-	c := &client{ctx: ctx, node: n, conn: conn, access: hello.Access, shared: hello.Forwarder, from: hello.Node, ofNode: hello.Router, turn: n.clients.Turn(), querying: make(bulk, 1)}
+	c := &client{ctx: ctx, node: n, conn: conn, access: hello.Access, shared: hello.Forwarder, from: hello.Node, ofNode: hello.Router, level: hello.Level, turn: n.clients.Turn(), querying: make(bulk, 1)}
 	c.readRoom.client, c.watchRoom.client = c, c
 	c.readings = readings{n.lostTime(), n.lostTime()} // The greeting has one.
 	n.engine.stepForClient(func(*core.Core) {})       // Waits for the node's first step.
@@ -230,6 +232,8 @@ func (c *client) serveBatch() error {
 		case req.Forward != 0:
 			c.forward(req)
 		case req.Verb == wire.Change:
+		case req.Verb == wire.Withdraw:
+			c.queries.withdraw(req.Call)
 		case req.Verb == wire.Cut:
 			c.startCut(req)
 		case req.Verb == wire.HandOver:

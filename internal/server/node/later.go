@@ -83,6 +83,7 @@ func (c *client) readLater(inFrame *wire.Request, arrival shard.Instant, long bo
 	if req.Verb.IsFeed() {
 		z.room = &c.watchRoom
 	}
+	c.open(z)
 	c.entering = append(c.entering, z)
 }
 
@@ -130,7 +131,7 @@ func (c *client) attend(woken []*sleeper) {
 			runtime.Gosched()
 		}
 		if c.ctx.Err() != nil {
-			c.leave(z.req.Verb, z.bytes)
+			c.close(z)
 			continue
 		}
 		switch out, until := reads.advance(&z.wait, c.hasRoom); {
@@ -138,7 +139,7 @@ func (c *client) attend(woken []*sleeper) {
 			z.room.put(z, until)
 		case len(out.Entries) > 0: // The client had room for these changes.
 			c.answerLater(out)
-			c.leave(z.req.Verb, z.bytes)
+			c.close(z)
 		case out.Code == wire.OK && z.req.Verb == wire.List:
 			go c.concludeList(z, out)
 		case out.Code == wire.OK && !z.req.Verb.IsFeed() && (z.long || reads.fetchesAside(clock.Now())):
@@ -149,7 +150,7 @@ func (c *client) attend(woken []*sleeper) {
 			} else if z.long {
 				go c.conclude(z, out, due)
 			} else {
-				c.leave(z.req.Verb, z.bytes)
+				c.close(z)
 			}
 		}
 	}
@@ -157,7 +158,7 @@ func (c *client) attend(woken []*sleeper) {
 
 // conclude is for a long query, or a read that waits for the device, or else for the deletes of keys that are due.
 func (c *client) conclude(z *sleeper, out *wire.Response, due expiring) {
-	defer c.leave(z.req.Verb, z.bytes)
+	defer c.close(z)
 	defer c.flushAnswers(0)
 	reads := &c.node.reads
 	if out != nil {
@@ -194,13 +195,13 @@ func (c *client) sendAside(z *sleeper, out *wire.Response) (due expiring) {
 			return due
 		}
 	}
-	if !c.querying.enterInTime(c.ctx, z.arrival) {
+	if !c.querying.enterInTime(z.ctx, z.arrival) {
 		c.answerLater(c.node.reads.refuseLong(z.req))
 		return due
 	}
 	defer c.querying.leave()
 	if c.awaitRoom() == nil && c.ctx.Err() == nil {
-		_, due = c.node.reads.finishLarge(c.ctx, z.req, out, z.arrival, c.answerLater)
+		_, due = c.node.reads.finishLarge(z.ctx, z.req, out, z.arrival, c.answerLater)
 	}
 	return due
 }

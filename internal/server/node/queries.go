@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/cascade-kv/cascade/internal/net/route"
 	commands "github.com/cascade-kv/cascade/internal/protocol/collection"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
@@ -39,7 +40,7 @@ func (r *reads) query(ctx context.Context, req *wire.Request, out *wire.Response
 	budget := sparingBudget
 	if !arena.Sparing {
 		budget = commands.ReadBudget()
-		budget.Abandoned = func() bool { return ctx.Err() != nil }
+		budget.Abandoned = abandonment(ctx)
 	}
 	rows, position, err := r.node.state.Read(req.Shard, req.Keys, out.Rows[:0], arena, &q.view, func() { q.run(req, budget) })
 	switch hideHeads(rows); {
@@ -59,6 +60,18 @@ func (r *reads) query(ctx context.Context, req *wire.Request, out *wire.Response
 	}
 	clear(q.replies)
 	return rows, position, err
+}
+
+// looksPerWord of a query's budget, which take about 50 ms, lie between two words to its audience.
+const looksPerWord = 16
+
+// abandonment returns a query's Budget.Abandoned. Words go by work and not by time, so a slow copy falls silent.
+func abandonment(ctx context.Context) func() bool {
+	looks := 0
+	return func() bool {
+		looks++
+		return ctx.Err() != nil || looks%looksPerWord == 1 && route.AudienceOf(ctx).Left()
+	}
 }
 
 func (q *querier) run(req *wire.Request, budget commands.Budget) {

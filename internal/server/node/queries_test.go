@@ -133,6 +133,41 @@ func TestALongQueryStopsOnceItsCallerHasLeft(t *testing.T) {
 	}
 }
 
+func TestALongQueryTellsOfItsWorkAndCanBeWithdrawn(t *testing.T) {
+	n := nodeWithSet(t, []byte("set"))
+	for _, test := range []struct {
+		level     shard.Level
+		withdrawn bool
+		first     wire.Code
+	}{{shard.Level4, false, wire.Working}, {shard.Level4, true, wire.Unavailable}, {shard.Level3, false, wire.Invalid}} { // With no handshake, the set counts as too new.
+		here, there := net.Pipe()
+		defer there.Close()
+		c := &client{ctx: t.Context(), node: n, conn: link.NewConn(here), level: test.level, querying: make(bulk, 1)}
+		c.readRoom.client = c
+		for range cap(n.reads.bulk) {
+			n.reads.bulk.enter()
+		}
+		req := queryOf(slowScan)
+		req.Call = 7
+		c.takeWorkspace()
+		if c.readLater(req, clock.Now(), true); test.withdrawn {
+			c.batch = append(c.batch, wire.Request{Call: req.Call, Verb: wire.Withdraw})
+		}
+		_ = c.serveBatch()
+		for range cap(n.reads.bulk) {
+			n.reads.bulk.leave()
+		}
+		var answer wire.Response
+		frame, err := link.NewConn(there).ReadFrame()
+		if err == nil {
+			_, err = answer.Decode(frame)
+		}
+		if err != nil || answer.Code != test.first {
+			t.Errorf("%+v: the first answer has code %d, %q: %v", test, answer.Code, answer.Reason, err)
+		}
+	}
+}
+
 func TestALongQueryThatFindsNoPlaceInTimeIsShed(t *testing.T) {
 	n := nodeWithSet(t, []byte("set"))
 	for range cap(n.reads.queries) {

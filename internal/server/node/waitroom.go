@@ -3,6 +3,7 @@ package node
 import (
 	"container/heap"
 	"container/list"
+	"context"
 	"sync"
 	"time"
 
@@ -30,6 +31,9 @@ type sleeper struct {
 	room  *waitRoom
 	bytes int64 // What it is charged.
 	long  bool  // It is a query that has outgrown a sparing arena.
+
+	ctx      context.Context    // The connection's, unless it can be withdrawn.
+	withdraw context.CancelFunc // May be nil.
 
 	// Under room.mu.
 	until *signal // Nil unless it is asleep.

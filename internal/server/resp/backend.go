@@ -103,6 +103,7 @@ type view struct {
 	// owners is nil unless it is a cluster client's. Such a client also reads from nodes
 	// whose positions this one cannot know. So its reads have age 0, or name a position.
 	owners *slots.Map
+	client *presence // Nil for the server's own reads.
 }
 
 // setReadOnly chooses how plain reads are made.
@@ -148,13 +149,17 @@ func (b *backend) firstAnswer(ctx context.Context, req *wire.Request, v *view, o
 	if req.Sent = wire.Untold; !req.Verb.IsFeed() {
 		b.raise(req, v)
 	}
+	if len(req.Queries) > 0 && v.client != nil {
+		ctx = route.WithAudience(ctx, v.client.awaitsQuery)
+	}
 	shunned := &b.shunned[req.Shard].quick
 	if req.MaxAge == 0 {
 		shunned = &b.shunned[req.Shard].linearizable
 	}
 	if onlyLocal || clock.Now() >= shard.Instant(shunned.Load()) {
 		own := b.local.Read(ctx, req, v.arrival)
-		if onlyLocal || own.Code == wire.OK || own.Code == wire.TooLarge || own.Code == wire.Conflict || own.Uncommitted {
+		if onlyLocal || own.Code == wire.OK || own.Code == wire.TooLarge || own.Code == wire.Conflict || own.Uncommitted ||
+			own.Code == wire.Unavailable && route.AudienceOf(ctx).Left() {
 			return own
 		}
 		if own.Code == wire.Stale && (req.MaxAge == v.maxAge || req.MaxAge == 0) { // A caller's own strict age says little about the copy.

@@ -97,7 +97,7 @@ func newConn(s *Server, socket net.Conn, id int64) *conn {
 		workspace:  new(workspace),
 	}
 	c.out.spill, c.stream.toldOfStalls = c.flush, link.OnStall(socket, c.stream.watchWrite)
-	c.card.born = c.referredAt
+	c.card.born, c.view.client = c.referredAt, &c.presence
 	c.card.setIdle(c.card.born)
 	c.updateCard()
 	c.takeSeat()

@@ -86,6 +86,12 @@ func (p *presence) quitMeanwhile() bool {
 	return quit
 }
 
+// awaitsQuery is the route.Audience of the connection's queries.
+func (p *presence) awaitsQuery() bool {
+	_, quit := p.ask()
+	return !quit && !link.ClosedHere(p.socket)
+}
+
 // needsProbe reports that only a reply can show whether the client still waits. One that
 // leaves replies unread needs none, since its kernel resets the connection when it closes.
 func (p *presence) needsProbe() bool {
