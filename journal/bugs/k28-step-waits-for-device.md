@@ -24,7 +24,6 @@ On a sound device nothing changes, so no repair of a tree passes through a cache
 | A feed, or a primary's appends to a joiner | It sends none, and tries again in its next turn. Rounds go on. |
 | A joiner's rejection, or its acknowledgement of an old entry | It counts as a lost message. The next round brings another. |
 
-**What still reads in a step.** A proof is compared with an entry that was written a moment ago, which the page cache has. A recovery, and a takeover with its joiners and receipts, read under the lock, where
-that shard cannot go on without them anyway. On a device that takes seconds they [delay the node's other shards](recovery-waits-for-device.md).
+**What still reads in a step.** A proof is compared with an entry that was written a moment ago, which the page cache has. So is the record of an orderly stop. A secondary that doubts its primary after a restart of the control store checks the followers' logs against its own. Recoveries and relays [no longer wait](recovery-waits-for-device.md).
 
 **Tests.** `TestAChildThatCatchesUpFromASlowDeviceDelaysNoStep`, `TestPreparedEntriesAreReadWithoutTheDevice` and `TestAChildIsFedFromALogWhoseReadsAreSlow`.

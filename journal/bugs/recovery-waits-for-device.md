@@ -1,14 +1,16 @@
-# A recovery waits for the device under the node's lock
+# A recovery waited for the device under the node's lock
 
-Status: open.
+Status: fixed.
 
-**Found by** the work on [steps that wait for the device](k28-step-waits-for-device.md), of which it is what is left.
+**Found by** the work on [steps that wait for the device](k28-step-waits-for-device.md), of which it was what was left.
 
-**How it shows.** Two restarted members have reads of their logs that hang, and a follower that is 20 writes behind comes back. A member then takes no step in 30 s, for any of its shards. Nothing is lost or wrong.
+**How it showed.** Two restarted members had reads of their logs that hung, and a follower that was 20 writes behind came back. A member then took no step in 30 s, for any of its shards. Nothing was lost or wrong.
 
-**Cause.** A recovery checks each other copy's committed point against its own log, inside a step. So does a takeover that relays entries to a joiner, though a trial of that did not stall.
+**Cause.** A recovery checked each other copy's committed point against its own log, inside a step. So did a member that had been away, a secondary that relays entries to a joiner, and a follower that is asked for its tail.
 
-**Why it is not fixed.** The recovery could report an obstacle while a point is not at hand. But it needs the points of up to 60 copies at one moment, and the log keeps at most 32 late reads, for a second each. On a slow device it might then never finish,
-where today it finishes late. It would have to remember each verdict, and forget it whenever its log changes. That was not built.
+**Fix.** A point that is not at hand is an obstacle to the recovery, and is read beside the steps. A recovery needs up to 60 points at one moment, and the log keeps few late reads. So it remembers those that it has found, for as long as its log ends at the same point.
+The other three treat the message as lost, and act on its repeat.
 
-**Test.** `TestARecoveryOnASlowDeviceDelaysNoStep` is expected to fail.
+**Cost.** Each read that takes over 50 ms delays its own shard until the next review as well.
+
+**Tests.** `TestARecoveryOnASlowDeviceDelaysNoStep`. `TestARecoveryEndsThoughItsLogsReadsAreSlow` shows that it still finishes.

@@ -28,6 +28,23 @@ func TestAChildIsFedFromALogWhoseReadsAreSlow(t *testing.T) {
 	`)
 }
 
+func TestARecoveryEndsThoughItsLogsReadsAreSlow(t *testing.T) {
+	tell(t, `
+		cluster
+		put k=old => confirmed
+		get f1 k 0s => old
+		kill f1
+		put k=new => confirmed
+		put other=v => confirmed
+		advance 5s
+		slow-reads *
+		crash a b c
+		start a b c f1
+		within 8s writable=yes
+		get a k 0s => new
+	`)
+}
+
 func TestACopyIsGivenUpOnlyOnceTheShardHasGoneOn(t *testing.T) {
 	tell(t, `
 		cluster

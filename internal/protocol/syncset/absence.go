@@ -26,6 +26,7 @@ type absence struct {
 	epoch     shard.Epoch
 	inquiry   question
 	reports   map[shard.NodeID]report
+	checked   checkedPoints
 	clearedAt shard.Instant // When the reports last showed that nothing is missing.
 }
 
@@ -85,10 +86,16 @@ func (s *Set) onAbsenceReport(from *peer.Peer, m *wire.Report) {
 	}
 	a.reports[from.ID] = r
 	silent := func(x shard.Member) bool { return x != s.host.Self && a.reports[x.Node].at == 0 }
-	ahead := func(x shard.Member) bool { return x != s.host.Self && s.lacksPartOf(a.reports[x.Node].Last) }
+	ahead := func(x shard.Member) bool {
+		last := a.reports[x.Node].Last
+		return x != s.host.Self && mayGoFurther(s.copy, last) && a.checked.lacks(s.copy, last)
+	}
 	everyone := !slices.ContainsFunc(config.Members, silent)
+	a.checked.unread = false
+	whole := config.Has(r.from) && r.Verified && !ahead(r.from) || everyone && !slices.ContainsFunc(config.Members, ahead)
 	switch {
-	case config.Has(r.from) && r.Verified && !ahead(r.from), everyone && !slices.ContainsFunc(config.Members, ahead):
+	case a.checked.unread: // The next report will do.
+	case whole:
 		a.clearedAt = s.host.Now
 		if s.Leads() {
 			s.primary.prove()
@@ -99,11 +106,6 @@ func (s *Set) onAbsenceReport(from *peer.Peer, m *wire.Report) {
 	case everyone && ahead(r.from) && !config.Has(r.from) && s.host.Now.Sub(r.at) > 2*recoveryTurn:
 		s.host.Reboot() // That member has to take over, and its recovery counts only those that have restarted too (S9).
 	}
-}
-
-// lacksPartOf reports that a log which ends here may hold a commit that this one does not.
-func (s *Set) lacksPartOf(last shard.Point) bool {
-	return s.copy.Config().Generation.Continues(last) && last.Epoch >= s.copy.Last().Epoch && !s.copy.Contains(last)
 }
 
 // ResignIfUnsure comes before a rebuild of the control store, which takes a member that has not restarted for a whole one.

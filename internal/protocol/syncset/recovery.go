@@ -25,6 +25,7 @@ type recovery struct {
 	widenedAt shard.Instant // which it first did then.
 	turnOver  bool          // The members that go first answer, and have done nothing (S16).
 	reports   map[shard.NodeID]report
+	checked   checkedPoints
 	watermark *shard.Point // The control store's, once it has answered (S13).
 	obstacle  string       // Why it may not take over, for an operator.
 }
@@ -225,13 +226,15 @@ func (s *Set) obstacle() string {
 	if s.verifiedIn(config) {
 		verified = append(verified, s.host.Self.Node)
 	}
+	checked := &s.recovery.checked
+	checked.unread = false
 	silentMembers, higher := 0, shard.NodeID("")
 	for _, node := range s.informants() {
 		r := s.recovery.reports[node]
 		listed, isMember := config.Listed(node)
 		switch {
 		case node == s.host.Self.Node:
-		case r.at != 0 && !c.Contains(r.Committed):
+		case r.at != 0 && checked.lacks(c, r.Committed):
 			return fmt.Sprintf("%s holds committed position %d, which this restarted member lacks", node, r.Committed.Position)
 		case s.outrunBy(node):
 			return Outrun
@@ -257,9 +260,11 @@ func (s *Set) obstacle() string {
 		return "it restarted, and too few intact copies answer to show that it holds every committed write"
 	case s.recovery.watermark == nil || !listKnown:
 		return "it restarted, and waits for the control store"
-	case !c.Contains(*s.recovery.watermark):
+	case checked.lacks(c, *s.recovery.watermark):
 		return fmt.Sprintf("its disk has gone back: it lacks committed position %d; start the other members, "+
 			"or accept a loss with `cascade recover`", s.recovery.watermark.Position)
+	case checked.unread:
+		return readsItsLog
 	case silentMembers > 0 && !whole && !s.nothingCommitted():
 		return Unheard // The witnesses hear of a commit only after the client.
 	case silentMembers > 0 && waited < recoveryGrace:

@@ -43,10 +43,13 @@ func (s *Set) relay(j *enlistee) {
 		j.asked, round = relayedRound{now, l.round}, now
 	}
 	for (j.sent.Position < l.matched.Position || round != 0) && j.peer.Backlog(wire.Live) < maxBacklogBytes {
-		entries, ok := c.Read(j.sent.Position+1, l.matched.Position, maxAppendBytes)
+		entries, ok := c.ReadAtHand(j.sent.Position+1, l.matched.Position, maxAppendBytes)
 		if !ok {
 			j.sent = l.matched // Its rejection will say what it needs.
 			continue
+		}
+		if len(entries) == 0 && round == 0 {
+			return
 		}
 		j.peer.Send(wire.Live, c.ID, &wire.Append{
 			To: j.Boot, Epoch: l.epoch, Attempt: j.attempt, Prev: j.sent, Commit: c.Committed().Position, Round: round, Entries: entries,
@@ -84,7 +87,7 @@ func (s *Set) onRelayedAck(j *enlistee, m *wire.Ack) {
 			j.synced = shard.Point{} // It may have freed its copy since its last answer.
 		}
 	}
-	if m.Synced.Position > j.synced.Position && s.copy.Holds(m.Synced) {
+	if m.Synced.Position > j.synced.Position && s.copy.AtHand(m.Synced.Position) && s.copy.Holds(m.Synced) {
 		j.synced = m.Synced
 	}
 	j.unfit = m.Space != wire.Ample || m.Backlogged
@@ -97,6 +100,9 @@ func (s *Set) onRelayedAck(j *enlistee, m *wire.Ack) {
 
 func (s *Set) onRelayedReject(j *enlistee, m *wire.Reject) {
 	if m.Attempt != j.attempt || s.outdated() || s.leader.epoch != s.enlistment.epoch {
+		return
+	}
+	if !s.copy.AtHand(m.Committed.Position) { // It will reject the next round too.
 		return
 	}
 	point, held := s.copy.PointAt(m.Committed.Position)

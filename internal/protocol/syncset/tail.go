@@ -34,7 +34,14 @@ func (s *Set) mayOutrun(node shard.NodeID) bool {
 // outrunBy reports that a node's log may hold a commit which this member lacks.
 func (s *Set) outrunBy(node shard.NodeID) bool {
 	r := s.reportOf(node)
-	return r.at != 0 && s.lacksPartOf(r.Last) && s.mayOutrun(node)
+	switch {
+	case r.at == 0 || !mayGoFurther(s.copy, r.Last):
+		return false
+	case s.recovery != nil:
+		return s.recovery.checked.lacks(s.copy, r.Last) && s.mayOutrun(node)
+	default:
+		return s.mayOutrun(node) && !s.copy.Contains(r.Last)
+	}
 }
 
 func (s *Set) reportOf(node shard.NodeID) report {
@@ -69,14 +76,18 @@ func (s *Set) sendTail(to *peer.Peer, m *wire.Append) {
 	if c.Frozen() || to.Backlog(wire.Live) >= maxBacklogBytes {
 		return
 	}
-	prev, held := m.Prev, true
+	prev := m.Prev
+	entries, held := c.ReadAtHand(prev.Position+1, c.Last().Position, maxAppendBytes)
+	if held && len(entries) == 0 && prev.Position < c.Last().Position {
+		return // The asker will repeat itself.
+	}
 	if !c.Holds(prev) {
-		prev, held = c.PointAt(max(m.Commit, c.Committed().Position))
+		if prev, held = c.PointAt(max(m.Commit, c.Committed().Position)); !held {
+			return
+		}
+		entries, _ = c.Read(prev.Position+1, c.Last().Position, maxAppendBytes)
 	}
-	if !held || prev == c.Last() {
-		return
-	}
-	if entries, _ := c.Read(prev.Position+1, c.Last().Position, maxAppendBytes); len(entries) > 0 {
+	if len(entries) > 0 {
 		to.Send(wire.Live, c.ID, &wire.Append{To: to.Boot, Prev: prev, Entries: entries})
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -88,7 +87,6 @@ func keepStepping(t testing.TB, members []*devcluster.Node, observers []rawClien
 
 func TestARecoveryOnASlowDeviceDelaysNoStep(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Sometimes(t, "recovery-waits-for-device", "took no step")
 	c := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, Faults: true})
 	client, err := cascade.Dial(t.Context(), c.Addr(), cascade.Options{})
 	noError(t, err)
@@ -110,7 +108,7 @@ func TestARecoveryOnASlowDeviceDelaysNoStep(t *testing.T) {
 		noError(t, n.SetFaults(fault.Rules{LogReadDelay: hungRead}))
 	}
 	noError(t, follower.Restart())
-	keepStepping(bug, members, observers)
+	keepStepping(t, members, observers)
 }
 
 // awaitRaw returns a connection to a node that is starting, once that has taken a step.
