@@ -1,6 +1,6 @@
-# A node can spend its reserve before the deletes come
+# A node spent its reserve before the deletes came
 
-Status: open.
+Status: fixed.
 
 **Found by** the attempt to fix [a full follower](full-follower-keeps-deleted-space.md), which asked whether a member can be stuck too.
 
@@ -16,8 +16,13 @@ Each such step fits, takes some of the reserve, and frees nothing, since a file 
 | Make no cuts until a file has deletes | Built, and not kept. The reserve was whole when the deletes came, but one run of six still took 47 s. Any delete lifts the rule, and so would the removal of an old receipt. It would also keep a full disk from giving back overwritten rows one file at a time. |
 | Keep part of the reserve for compactions into the lowest level | The deletes must pass through the level above, and would be refused with the rest. Not built. |
 | Stop Pebble's own compactions while the parts exist | Its option for that is fixed when it opens, and its scheduler cannot choose the node's compaction over its own. Not built. |
-| Let the reserve file cover all the newer files | Every disk would give up hundreds of MiB. Not built. |
+| Let the reserve file cover all the newer files | Chosen, for those that one cut goes through. |
 
 Since reclaiming [goes in order of key](full-follower-keeps-deleted-space.md) and cuts only where it is about to rewrite, the store by itself was stuck in 3 runs of 27.
 
-**Test.** `TestTheLastRoomIsKeptForDeletes` is expected to fail.
+**Fix.** The node's own rewrite spends the room just as Pebble's does, and that is sound if it can finish. So the reserve file also holds the size of the upper files that one cut goes through: one for each flush in level 0, and one for each level between.
+On three busy cores, the store by itself was stuck in 12 runs of 12 before, and in none of 12 after.
+
+**Cost.** The file is larger by the most that those files have taken since it was made. Each is at most a 256th of the disk, and there are usually four to eight. So a disk is full some hundreds of MiB sooner, or up to about 3% if it is small.
+
+**Test.** `TestTheLastRoomIsKeptForDeletes`.

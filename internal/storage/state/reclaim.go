@@ -43,11 +43,28 @@ func (d *disk) measure() {
 		lowest := levels[len(levels)-1]
 		fileBytes := lowest.TablesSize / max(lowest.TablesCount, 1)
 		rewritten := max(d.opts.LBaseMaxBytes, filesPerCompaction*fileBytes)
-		d.reclaimBytes.Store(min(filesPerReclaim*fileBytes, below/reclaimShare))
+		tables, err := d.db.SSTables()
+		if err != nil {
+			return err
+		}
+		d.reclaimBytes.Store(min(filesPerReclaim*fileBytes, below/reclaimShare) + cutBytes(tables[:len(tables)-1], levels[0].Sublevels))
 		d.compactionBytes.Store(levels[0].TablesSize + min(below, rewritten))
 		d.depth.Store(levels[0].Sublevels)
 		return nil
 	})
+}
+
+// cutBytes bounds the size of the upper files that one cut goes through. Each of them stays until
+// its last part is rewritten, so their rows take twice their room by then.
+func cutBytes(upper [][]pebble.SSTableInfo, depth int32) (total int64) {
+	for _, tables := range upper {
+		var all, largest int64
+		for _, t := range tables {
+			all, largest = all+int64(t.Size), max(largest, int64(t.Size))
+		}
+		total, depth = total+min(all, int64(depth)*largest), 1
+	}
+	return total
 }
 
 // Reclaim gives back the disk space of the rows that were deleted. Pebble alone would wait

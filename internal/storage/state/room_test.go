@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/volume"
 )
@@ -59,7 +58,6 @@ func reclaimUntil(t *testing.T, s *Store, done func() bool) {
 // Another program leaves only what the reserve file held, and the deletes come a while later.
 func TestTheLastRoomIsKeptForDeletes(t *testing.T) {
 	const shards, rows, settled, lastFlush, reserveFile = 16, 44, 32, 3, 16 << 20
-	bug := knownbug.Sometimes(t, "reserve-spent-before-deletes", "three keys in four are deleted")
 	fs := &boundedFS{FS: vfs.NewMem()}
 	s, err := Open(Options{FS: fs, Dir: testDir})
 	check(t, err)
@@ -92,7 +90,7 @@ func TestTheLastRoomIsKeptForDeletes(t *testing.T) {
 	}
 	freed := func() bool { return fs.used() < before/2 }
 	if reclaimUntil(t, s, freed); !freed() {
-		bug.Errorf("three keys in four are deleted, and the files went from %d to %d bytes", before, fs.used())
+		t.Errorf("three keys in four are deleted, and the files went from %d to %d bytes", before, fs.used())
 	}
 }
 
