@@ -26,7 +26,26 @@ var errForgotten = errors.New("this member's history differs from the others', s
 // from its leader at once, and the one that tells their histories apart lies before all of those.
 const restartsCompared = 120
 
+// followersTurns is how many comparisons an outvoted member waits. Followers that have gone back agree with
+// each other, but may have added a sound leader's entries to their own, so they must be the ones to leave.
+const followersTurns = 3
+
 const rebuildAdvice = "stop every member, empty every folder, start them with the shape flags, and run `cascade recover`"
+
+// keepComparing returns errForgotten once this member must give up its history, or nil when ctx ends.
+func keepComparing(ctx context.Context, server *etcdserver.EtcdServer, others *rollCall) error {
+	for outvoted := 0; clock.Sleep(ctx, rollEvery) == nil; {
+		if err := compareWithLeader(ctx, server, others); err != nil {
+			return err
+		}
+		if outvoted++; !others.poll(ctx, server).outvoted() {
+			outvoted = 0
+		} else if outvoted > followersTurns {
+			return errForgotten
+		}
+	}
+	return nil
+}
 
 // compareWithLeader returns errForgotten if that is certain. A store that has gone back records
 // its restart before it takes any other write, so the last restarts tell two histories apart.

@@ -1,10 +1,8 @@
 package control
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"os"
 	"testing"
 	"time"
 
@@ -13,26 +11,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 )
-
-func TestDamageInsideAStoredValueIsFound(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Always(t, "damage-inside-a-control-value", "the member serves a config that nobody stored")
-	m, c, stop := placed(t, 1)
-	cluster := clusterOf(t, c)
-	stop()
-	sound, err := os.ReadFile(m.database())
-	must(t, err)
-	must(t, os.WriteFile(m.database(), bytes.ReplaceAll(sound, []byte(`"node":"n0"`), []byte(`"node":"n8"`)), 0o600)) // One bit of each.
-	if errors.Is(m.checkDatabase(), errDamagedDatabase) {
-		return
-	}
-	serve(t, m)
-	c = dialLone(t, Options{Endpoints: []string{m.Listen}, Cluster: cluster})
-	clusterOf(t, c)
-	if _, listed := readAll(t, c, 1)[0].Listed("n8"); listed {
-		bug.Error("the member serves a config that nobody stored")
-	}
-}
 
 func TestThePlannerRelievesAFullEtcdThatItShares(t *testing.T) {
 	t.Parallel()

@@ -103,7 +103,26 @@ func isCurrent(ctx context.Context, server *etcdserver.EtcdServer) bool {
 // anyCurrent reports that another member serves reads.
 func (r *rollCall) anyCurrent(ctx context.Context, server *etcdserver.EtcdServer) bool {
 	others, _ := r.connect(server)
-	return answered(ctx, others, currentRead, 1)
+	return anyMember(ctx, others, func(ctx context.Context, other *Client) bool {
+		_, err := other.pool.commit(ctx, currentRead)
+		return err == nil
+	})
+}
+
+// anyMember tests the members side by side, and returns as soon as one passes.
+func anyMember(ctx context.Context, members []*Client, test func(context.Context, *Client) bool) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	passed := make(chan bool, len(members))
+	for _, member := range members {
+		go func() { passed <- test(ctx, member) }()
+	}
+	for range members {
+		if <-passed {
+			return true
+		}
+	}
+	return false
 }
 
 func peerList(server *etcdserver.EtcdServer) string {

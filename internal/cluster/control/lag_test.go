@@ -172,7 +172,6 @@ func TestASwapOutlastsALostLeaderBesideAStarvedMember(t *testing.T) {
 
 func TestASwapWaitsBehindAnotherWriteToSlowDisks(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Sometimes(t, "k48-slow-control-disks", "(?i)deadline ?exceeded")
 	s := newTrio(t)
 	s.awaitWhole()
 	c := s.dial(0)
@@ -188,8 +187,7 @@ func TestASwapWaitsBehindAnotherWriteToSlowDisks(t *testing.T) {
 		t.Log("the earlier write was not held up")
 	}
 	if _, err := c.SwapConfigs(t.Context(), last, successors(from, pair...)); err != nil {
-		bug.Error(err)
-		awaitSwap(t, c, from)
+		t.Error(err)
 	}
 }
 

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -34,14 +35,26 @@ func (w *complaint) intercept(ctx context.Context, request any, _ *grpc.UnarySer
 	return reply, err
 }
 
-// checkRoll complains while a member that has a quorum keeps failing its roll call, until ctx ends.
-func (m Member) checkRoll(ctx context.Context, w *complaint, server *etcdserver.EtcdServer, roll *rollCall) {
-	for excused := time.Now(); clock.Sleep(ctx, rollEvery) == nil; {
-		if roll.call(ctx) == nil || !isCurrent(ctx, server) {
-			excused = time.Now()
+// set reports that the member has just begun to fail.
+func (w *complaint) set(failing bool) bool { return !w.failing.Swap(failing) && failing }
+
+// checkRoll complains while a member keeps failing its roll call, unless it only lacks a quorum, until ctx ends.
+func (m Member) checkRoll(ctx context.Context, server *etcdserver.EtcdServer, roll *rollCall) {
+	var since time.Time
+	for clock.Sleep(ctx, rollEvery) == nil {
+		err := roll.hear(ctx, server)
+		disputed := errors.Is(err, errDisputed)
+		if err == nil || !disputed && !isCurrent(ctx, server) {
+			since = time.Time{}
+		} else if since.IsZero() { // So a pause of this member counts for nothing.
+			since = time.Now()
 		}
-		if failing := time.Since(excused) > deafAfter; w.failing.Swap(failing) != failing && failing {
-			m.Logger.Warn("this member refuses every change of a sync set", "reason", w.text)
+		failing := !since.IsZero() && time.Since(since) >= deafAfter-rollEvery
+		if roll.unanswered.set(failing && !disputed) {
+			m.Logger.Warn("this member refuses every change of a sync set", "reason", roll.unanswered.text)
+		}
+		if roll.disputed.set(failing && disputed) {
+			m.Logger.Error("this member's keys differ from another's, so it serves no node; start the members that are down, and if that does not help, " + rebuildAdvice)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -10,7 +11,9 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -24,13 +27,26 @@ var errNoRoll = status.Error(codes.Unavailable, "most control members do not ans
 // rollCall keeps a member from taking a swap until most members are past their thresholds.
 // A member that ran on, but had fallen behind, can form a quorum with others that have gone
 // back. Any majority includes one of those, and it has then recorded its restart (S10).
+//
+// Nor does it answer a node's read unless most members have lately been found to hold the same keys.
 type rollCall struct {
+	ledger      *ledger
 	credentials *auth.Credentials
 	server      atomic.Pointer[etcdserver.EtcdServer]
 	lastAhead   atomic.Pointer[answeredRoll] // Nil unless the last call ahead of need has succeeded.
+	lastHeard   atomic.Pointer[answeredRoll]
+	hearing     singleflight.Group
+
+	unanswered, disputed complaint
 
 	mu     sync.Mutex
 	others map[string]*Client // By address.
+}
+
+func newRollCall(given *auth.Credentials, l *ledger) *rollCall {
+	r := &rollCall{credentials: given, ledger: l}
+	r.unanswered.text, r.disputed.text = status.Convert(errNoRoll).Message(), status.Convert(errDisputed).Message()
+	return r
 }
 
 func countsSwap(op *etcdserverpb.RequestOp) bool {
@@ -39,14 +55,20 @@ func countsSwap(op *etcdserverpb.RequestOp) bool {
 
 func (r *rollCall) intercept(ctx context.Context, request any, _ *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
 	t, isTxn := request.(*etcdserverpb.TxnRequest)
-	if isTxn && len(t.Compare)+len(t.Success)+len(t.Failure) == 0 {
+	var err error
+	switch {
+	case !isTxn:
+	case len(t.Compare)+len(t.Success)+len(t.Failure) == 0:
 		// Another member's roll call, which only has to get this far. etcd would make it wait for the disk.
+		r.tellTally(ctx)
 		return &etcdserverpb.TxnResponse{Header: &etcdserverpb.ResponseHeader{}, Succeeded: true}, nil
+	case slices.ContainsFunc(t.Success, countsSwap):
+		err = r.admitSwap(ctx)
+	case len(t.Compare) > 0: // Client.guard has sent it. Members compare their histories without a condition.
+		err = r.admit(ctx)
 	}
-	if isTxn && slices.ContainsFunc(t.Success, countsSwap) && !r.stands() {
-		if err := r.call(ctx); err != nil {
-			return nil, err
-		}
+	if err != nil {
+		return nil, err
 	}
 	return serve(ctx, request)
 }
@@ -58,18 +80,13 @@ type answeredRoll struct {
 }
 
 // holdsAt goes by both clocks, since a machine that was paused may lose time on either.
-func (r *answeredRoll) holdsAt(now answeredRoll) bool {
+func (r *answeredRoll) holdsAt(now answeredRoll, life time.Duration) bool {
 	return r != nil && r.term == now.term && r.leader == now.leader &&
-		now.began.Sub(r.began) < aheadRollLife && now.began.Round(0).Sub(r.began.Round(0)).Abs() < aheadRollLife
+		now.began.Sub(r.began) < life && now.began.Round(0).Sub(r.began.Round(0)).Abs() < life
 }
 
 func beginRoll(server *etcdserver.EtcdServer) answeredRoll {
 	return answeredRoll{time.Now(), server.Term(), server.Lead()}
-}
-
-func (r *rollCall) stands() bool {
-	server := r.server.Load()
-	return server != nil && r.lastAhead.Load().holdsAt(beginRoll(server))
 }
 
 // callAhead spares swaps the call until ctx ends, if the members are so far apart that it would double their time.
@@ -77,7 +94,7 @@ func (r *rollCall) callAhead(ctx context.Context, server *etcdserver.EtcdServer)
 	quickest := callTimeout
 	for pause := rollEvery; clock.Sleep(ctx, pause) == nil; {
 		next := beginRoll(server)
-		err := r.call(ctx)
+		err := r.call(ctx, server)
 		if quickest = min(quickest+time.Millisecond, callTimeout); err == nil { // Creeping upward lets it follow members that move.
 			quickest = min(quickest, time.Since(next.began))
 		}
@@ -91,49 +108,76 @@ func (r *rollCall) callAhead(ctx context.Context, server *etcdserver.EtcdServer)
 	}
 }
 
-func (r *rollCall) call(ctx context.Context) error {
+func (r *rollCall) admitSwap(ctx context.Context) error {
+	server := r.server.Load()
+	switch {
+	case server == nil:
+		return errNoRoll
+	case r.lastAhead.Load().holdsAt(beginRoll(server), aheadRollLife):
+		return nil
+	}
+	return r.call(ctx, server)
+}
+
+// admit is for any call but a swap. Members that have a quorum, and have long been unable to call each other, serve those.
+func (r *rollCall) admit(ctx context.Context) error {
 	server := r.server.Load()
 	if server == nil {
 		return errNoRoll
 	}
-	others, needed := r.connect(server)
-	if needed == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	present := make(chan bool, 1)
-	go func() { present <- answered(ctx, others, txn{}, needed) }()
-	// A leader that has lost its quorum would log the swap, and commit it ahead of those restarts.
-	if err := server.LinearizableReadNotify(ctx); err != nil {
-		return errors.Join(errNoRoll, err)
-	}
-	if !<-present {
-		return errNoRoll
+	for !r.lastHeard.Load().holdsAt(beginRoll(server), heardRollLife) && !r.unanswered.failing.Load() {
+		// After an election, a whole fleet may be waiting.
+		_, err, _ := r.hearing.Do("", func() (any, error) { return nil, r.hear(context.WithoutCancel(ctx), server) })
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// answered sends t to each of the members, and reports whether enough of them served it.
-func answered(ctx context.Context, members []*Client, t txn, enough int) bool {
-	ctx, cancel := context.WithCancel(ctx)
+// call returns once the leader has shown that it has a quorum, and most members have answered within callTimeout.
+func (r *rollCall) call(ctx context.Context, server *etcdserver.EtcdServer) error {
+	if _, needed := r.connect(server); needed == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, swapTimeout)
 	defer cancel()
-	answers := make(chan error, len(members))
-	for _, member := range members {
-		go func() {
-			_, err := member.pool.commit(ctx, t)
-			answers <- err
-		}()
-	}
-	for range members {
-		if <-answers != nil {
-			continue
+	first, heard := beginRoll(server), make(chan error, 1)
+	go func() {
+		err := r.hear(ctx, server)
+		if heard <- err; err != nil {
+			cancel()
 		}
-		if enough--; enough == 0 {
-			return true
-		}
+	}()
+	// A leader that has lost its quorum would log the swap, and commit it ahead of those restarts.
+	led := server.LinearizableReadNotify(ctx)
+	switch err := <-heard; {
+	case err != nil:
+		return err
+	case led != nil:
+		return errors.Join(errNoRoll, led)
+	case time.Since(first.began) < callTimeout:
+		return nil
 	}
-	return false
+	// That read has waited for this member's disk. The members' answers need none, so they can be renewed.
+	if err := r.hear(ctx, server); err != nil || first.holdsAt(beginRoll(server), swapTimeout) {
+		return err
+	}
+	return rpctypes.ErrGRPCLeaderChanged
+}
+
+// hear returns nil if most members answer, and do not hold other keys than this one.
+func (r *rollCall) hear(ctx context.Context, server *etcdserver.EtcdServer) error {
+	roll := beginRoll(server)
+	switch found := r.poll(ctx, server); {
+	case found.passed():
+		r.lastHeard.Store(&roll)
+		return nil
+	case len(found.differing) > 0:
+		r.lastHeard.Store(nil)
+		return errDisputed
+	}
+	return errNoRoll
 }
 
 // connect returns a client of each other voter, and how many of them make a majority with this member.
@@ -162,15 +206,6 @@ func (r *rollCall) connect(server *etcdserver.EtcdServer) (others []*Client, nee
 		other.Close()
 	}
 	return slices.Collect(maps.Values(r.others)), count / 2
-}
-
-// run keeps the connections ready for a failover, until ctx ends or compareWithLeader fails.
-func (r *rollCall) run(ctx context.Context, server *etcdserver.EtcdServer) (err error) {
-	r.server.Store(server)
-	for err == nil && clock.Sleep(ctx, rollEvery) == nil {
-		err = compareWithLeader(ctx, server, r)
-	}
-	return err
 }
 
 // leader returns a client of the leader, or nil if that is unknown or this member.

@@ -8,7 +8,7 @@ import (
 func TestARollCallStandsOnlyBrieflyAndUnderItsLeader(t *testing.T) {
 	began := time.Now()
 	last, soon := &answeredRoll{began, 3, 7}, began.Add(aheadRollEvery)
-	if !last.holdsAt(answeredRoll{soon, 3, 7}) {
+	if !last.holdsAt(answeredRoll{soon, 3, 7}, aheadRollLife) {
 		t.Error("a call does not last until the next")
 	}
 	for name, now := range map[string]answeredRoll{
@@ -17,11 +17,11 @@ func TestARollCallStandsOnlyBrieflyAndUnderItsLeader(t *testing.T) {
 		"under another leader": {soon, 3, 8},
 		"from the future":      {began.Round(0).Add(-time.Hour), 3, 7},
 	} {
-		if last.holdsAt(now) {
+		if last.holdsAt(now, aheadRollLife) {
 			t.Errorf("a call stands although it is %s", name)
 		}
 	}
-	if (*answeredRoll)(nil).holdsAt(*last) {
+	if (*answeredRoll)(nil).holdsAt(*last, aheadRollLife) {
 		t.Error("a call stands although none has succeeded")
 	}
 }

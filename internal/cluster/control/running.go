@@ -26,7 +26,7 @@ type running struct {
 	lag     *lagGuard
 	reads   *readQueue
 	open    openGuard
-	calling complaint
+	ledger  *ledger
 	loss    complaint
 	bid     *candidacy
 	stalls  stallWatch
@@ -40,18 +40,27 @@ func (r *running) run(ctx context.Context, etcd *embed.Etcd, given *auth.Credent
 	r.resumed.server.Store(server)
 	r.reads.server.Store(server)
 	r.open.server.Store(server)
+	r.roll.server.Store(server)
 	tasks, ctx := errgroup.WithContext(ctx)
 	chore := func(do func()) { tasks.Go(func() error { do(); return nil }) }
 	tasks.Go(func() error { return awaitFailure(ctx, etcd) })
 	tasks.Go(func() error {
 		return r.door.cross(ctx, server, r.hadData || r.diverged, func(ctx context.Context) error { return compareWithLeader(ctx, server, r.roll) })
 	})
-	tasks.Go(func() error { return r.roll.run(ctx, server) })
+	tasks.Go(func() error {
+		if err := r.ledger.keep(ctx, server); err != nil {
+			return r.damaged(err)
+		}
+		return nil
+	})
+	chore(func() { r.ledger.keepAuditing(ctx) })
+	chore(func() { r.ledger.keepSaving(ctx, r.saveTallies) })
+	tasks.Go(func() error { return keepComparing(ctx, server, r.roll) })
 	tasks.Go(func() error { return r.followNeeds(ctx, &r.level, server) })
 	chore(func() { r.earnVote(ctx, server, config.Name) })
 	chore(func() { r.timeOutStreams(ctx, server) })
 	chore(func() { r.checkLag(ctx, r.lag, server, r.roll) })
-	chore(func() { r.checkRoll(ctx, &r.calling, server, r.roll) })
+	chore(func() { r.checkRoll(ctx, server, r.roll) })
 	chore(func() { trimHistory(ctx, server) })
 	chore(func() { r.keepRoom(ctx) })
 	if len(r.Members) > 1 {

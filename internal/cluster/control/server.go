@@ -20,7 +20,6 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/status"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -152,24 +151,28 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 	if err := m.mark(trusting); err != nil {
 		return err
 	}
-	r := &running{Member: m, door: make(threshold), resumed: newResumption(), roll: &rollCall{credentials: given}, lag: newLagGuard(), reads: newReadQueue(), bid: newCandidacy(m), stalls: newStallWatch()}
-	r.calling.text, r.loss.text = status.Convert(errNoRoll).Message(), wire.MajorityLost
+	r := &running{Member: m, door: make(threshold), resumed: newResumption(), lag: newLagGuard(), reads: newReadQueue(), bid: newCandidacy(m), stalls: newStallWatch()}
+	r.loss.text = wire.MajorityLost
 	if r.hadData, err = m.hasData(); err != nil {
 		return err
 	}
+	var checked tallies
 	if r.neverLed = !r.hadData || m.progress() < elected; r.hadData {
-		if err := m.checkDatabase(); err != nil {
+		if checked, err = m.checkDatabase(); err != nil {
 			return err
 		}
 		m.followMove(config)
 	}
+	r.ledger = newLedger(checked)
+	r.roll = newRollCall(given, r.ledger)
 	if err := r.level.load(m); err != nil {
 		return err
 	}
 	closing := new(closingTime)
 	config.GRPCAdditionalServerOptions = append(config.GRPCAdditionalServerOptions,
 		grpc.ChainUnaryInterceptor(closing.intercept, r.level.intercept, r.lag.interceptSounding, r.door.intercept, r.resumed.intercept, r.bid.intercept,
-			r.roll.intercept, r.stalls.intercept, r.reads.intercept, r.open.intercept, r.calling.intercept, r.loss.intercept),
+			r.roll.intercept, r.stalls.intercept, r.reads.intercept, r.ledger.intercept, r.open.intercept,
+			r.roll.unanswered.intercept, r.roll.disputed.intercept, r.loss.intercept),
 		grpc.ChainStreamInterceptor(closing.interceptStream, r.lag.intercept))
 	config.ServiceRegister = closing.server.Store
 	etcd, closeAll, err := startEtcd(config, given, stop)

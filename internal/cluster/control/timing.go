@@ -113,6 +113,12 @@ const (
 	leastGain  = 30 * time.Millisecond
 )
 
+// For ledger.go.
+const (
+	auditEvery       = 10 * time.Second
+	saveTalliesEvery = time.Second
+)
+
 // For levels.go.
 const (
 	// levelRest is the pause between two tries to raise the level, each of which may call every member.
@@ -211,8 +217,9 @@ const (
 
 // For rollcall.go.
 const (
-	// rollEvery is how often a member looks for new members to connect to.
-	rollEvery = time.Second
+	// rollEvery is how often a member calls the others unasked. A read goes by a call that began within heardRollLife.
+	rollEvery     = time.Second
+	heardRollLife = 2 * rollEvery
 	// Where a roll call takes farRoll or more, a member makes one every aheadRollEvery, and a swap goes by one
 	// that began within aheadRollLife. The answers to a swap's own call may be twice as old when it ends.
 	farRoll        = 30 * time.Millisecond

@@ -118,3 +118,16 @@ func (s *trio) awaitWhole() {
 		register(s.t, c, 10+i, 11+i)
 	}
 }
+
+// leader waits until some member leads.
+func (s *trio) leader() (leader int) {
+	eventually(s.t, func() error {
+		for leader = range s.servers {
+			if server := s.servers[leader].Load(); server.Leader() == server.MemberID() {
+				return nil
+			}
+		}
+		return errors.New("no member leads")
+	})
+	return leader
+}
