@@ -302,8 +302,8 @@ func TestSilentEndpointFailsNoCall(t *testing.T) {
 	m, c, _ := placed(t, 1)
 	paused := listen(t).Addr().String() // It takes connections, and never answers.
 	c = dial(t, Options{Endpoints: []string{paused, m.Listen}, Cluster: *c.cluster.Load()})
-	if _, err := c.ReadConfigs(t.Context(), []shard.ID{0}); err != nil || c.pool.current().addr != m.Listen {
-		t.Errorf("got %v, and the client prefers %s", err, c.pool.current().addr)
+	if _, err := c.ReadConfigs(t.Context(), []shard.ID{0}); err != nil || c.pool.current().addr() != m.Listen {
+		t.Errorf("got %v, and the client prefers %s", err, c.pool.current().addr())
 	}
 }
 

@@ -169,8 +169,13 @@ func (w diskWatch) Check(e zapcore.Entry, checked *zapcore.CheckedEntry) *zapcor
 	return checked
 }
 
-// OnWrite takes the place of etcd's panics. They come on goroutines of its own, which cannot go on.
+// OnWrite takes the place of etcd's panics and exits. They come on goroutines of its own, which cannot go on.
 func (w diskWatch) OnWrite(e *zapcore.CheckedEntry, fields []zapcore.Field) {
+	for _, field := range fields {
+		if err, _ := field.Interface.(error); noRoom(err) {
+			w.member.startOver(err)
+		}
+	}
 	w.member.Logger.Error(w.advise(e.Message, fields), "etcd", e.Message)
 	_ = w.member.etcdLog().Sync()
 	os.Exit(1)

@@ -30,7 +30,7 @@ const (
 
 // endpoint is a connection to one etcd member.
 type endpoint struct {
-	addr        string
+	whereabouts
 	conn        *grpc.ClientConn
 	open        func(ctx context.Context, addr string) (net.Conn, error)
 	credentials *auth.Credentials
@@ -50,7 +50,7 @@ func newEndpoint(addr string, o Options) (_ *endpoint, err error) {
 	if _, _, err := net.SplitHostPort(addr); err != nil {
 		return nil, err
 	}
-	e := &endpoint{addr: addr, open: o.Dialer, credentials: o.Credentials}
+	e := &endpoint{whereabouts: whereabouts{given: addr}, open: o.Dialer, credentials: o.Credentials}
 	if e.open == nil {
 		e.open = func(ctx context.Context, addr string) (net.Conn, error) {
 			return resolve.System.Dial(ctx, &net.Dialer{KeepAlive: -1}, addr)
@@ -78,11 +78,11 @@ func newEndpoint(addr string, o Options) (_ *endpoint, err error) {
 
 // dial opens a socket, and closes it unless the member greets it in time. The wait grows,
 // or a fleet that connects at once would keep a member busy with handshakes that it has left.
-func (e *endpoint) dial(ctx context.Context, addr string) (net.Conn, error) {
+func (e *endpoint) dial(ctx context.Context, _ string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	began := time.Now()
-	socket, err := e.open(ctx, addr)
+	socket, err := e.open(ctx, e.nextDial())
 	if err != nil {
 		e.failedAt.Store(new(time.Now()))
 		return nil, err
@@ -118,6 +118,7 @@ func (e *endpoint) keepWarm(wanted func() bool, ready, failing func()) {
 				e.conn.Connect()
 			}
 		case connectivity.Ready:
+			e.settle()
 			if e.strain.Store(0); e.examiner != nil {
 				signal(e.examiner.connected)
 			}
@@ -155,7 +156,7 @@ func (e *endpoint) commit(ctx context.Context, t txn) (*clientv3.TxnResponse, er
 		err = fmt.Errorf("%w; if it uses credentials, check --credentials", err)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("control store at %s: %w", e.addr, err)
+		return nil, fmt.Errorf("control store at %s: %w", e.addr(), err)
 	}
 	return reply, nil
 }

@@ -69,7 +69,7 @@ func (m Member) etcdConfig(level zap.AtomicLevel) (*embed.Config, error) {
 	encoder := zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig())
 	core := quietCore{zapcore.NewCore(encoder, zapcore.Lock(m.etcdLog()), level)}
 	watch := diskWatch{zapcore.NewNopCore(), m}
-	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(zapcore.NewTee(core, watch), zap.WithPanicHook(watch)).Named("etcd"))
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(zapcore.NewTee(core, watch), zap.WithPanicHook(watch), zap.WithFatalHook(watch)).Named("etcd"))
 	if m.adjust != nil {
 		m.adjust(c)
 	}

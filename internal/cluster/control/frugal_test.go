@@ -2,7 +2,9 @@ package control
 
 import (
 	"context"
+	"errors"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,13 +45,34 @@ func TestAFrugalClientKeepsOneConnectionAndStillGetsPastMembersThatFail(t *testi
 			}
 		}
 		callAndKeep(1)
-		stores[c.pool.current().addr].paused.Store(true)
+		stores[c.pool.current().addr()].paused.Store(true)
 		callAndKeep(1)
-		servers[c.pool.current().addr].Stop()
+		servers[c.pool.current().addr()].Stop()
 		callAndKeep(1)
 		c.SetFrugal(false)
 		callAndKeep(len(addrs) - 1)
 		c.SetFrugal(true)
 		callAndKeep(1)
 	})
+}
+
+// Thousands of followers do this at once.
+func TestAFollowerDialsADeadStoreSeldom(t *testing.T) {
+	t.Parallel()
+	var dials atomic.Int64
+	members := []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3", "127.0.0.1:4", "127.0.0.1:5"}
+	c := dial(t, Options{Endpoints: members, Frugal: true, Dialer: func(context.Context, string) (net.Conn, error) {
+		dials.Add(1)
+		return nil, errors.New("the store is down")
+	}})
+	began := time.Now()
+	for range 5 {
+		if _, err := c.StoreState(t.Context()); err == nil {
+			t.Fatal("the store answered")
+		}
+		time.Sleep(time.Second)
+	}
+	if rate := float64(dials.Load()) / time.Since(began).Seconds(); rate > 3 {
+		t.Errorf("it made %.0f dials a second", rate)
+	}
 }

@@ -11,7 +11,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sys/unix"
 
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/placement"
 )
 
@@ -24,7 +23,6 @@ func TestAMemberOutlastsAFullDisk(t *testing.T) {
 		m.Listen, m.PeerListen, m.Dir = given[0], given[1], given[2]
 		must(t, Serve(t.Context(), m))
 	}
-	bug := knownbug.Sometimes(t, "k24-control-disk-full", "the member has exited")
 	cmd := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 	cmd.Env = append(os.Environ(), fmt.Sprintf("%s=%s,%s,%s", child, m.Listen, m.PeerListen, m.Dir), "TMPDIR="+t.TempDir())
 	must(t, cmd.Start())
@@ -42,7 +40,7 @@ func TestAMemberOutlastsAFullDisk(t *testing.T) {
 	eventually(t, func() error {
 		select {
 		case <-ended:
-			bug.Fatal("the member has exited")
+			t.Fatal("the member has exited")
 		default:
 		}
 		return c.write(t.Context(), clientv3.OpPut("k", ""))

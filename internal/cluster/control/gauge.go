@@ -24,7 +24,7 @@ type gauge struct {
 
 // readGauge returns the zero gauge if the address takes a connection and serves no such figure.
 func (e *endpoint) readGauge(ctx context.Context, name string) (gauge, error) {
-	socket, err := e.open(ctx, e.addr)
+	socket, err := e.open(ctx, e.addr())
 	if err != nil {
 		return gauge{}, err
 	}
@@ -36,7 +36,7 @@ func (e *endpoint) readGauge(ctx context.Context, name string) (gauge, error) {
 	if transport.TLSClientConfig == nil {
 		scheme = "http"
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+"://"+e.addr+"/metrics", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+"://"+e.addr()+"/metrics", nil)
 	if err != nil {
 		return gauge{}, err
 	}

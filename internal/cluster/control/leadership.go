@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -18,15 +20,47 @@ import (
 
 // Raft elects any member, and a far one makes every failover wait half a second for each swap. So each
 // member estimates that wait under its own lead, and one that would do clearly better asks for the lead.
+// The same goes for a leader whose disk or processor is slow.
 
-// delayKey is the header in which a member answers a call that has it with its estimate.
-const delayKey = "cascade-failover-delay"
+// A member answers a call that has delayKey with its estimate, in these headers.
+const (
+	delayKey = "cascade-failover-delay"
+	dragKey  = "cascade-drag"
+)
+
+// dragsPerFailover counts a roll call and a commit for each of a failover's two swaps.
+const dragsPerFailover = 4
+
+// fitness is what a member would cost as the leader.
+type fitness struct {
+	delay time.Duration // By its place. Zero if that is unknown.
+	drag  time.Duration
+}
+
+// beats reports that failovers would wait clearly less. Places count only if both are known.
+func (f fitness) beats(leader fitness) bool {
+	var own, theirs time.Duration
+	if f.delay != 0 && leader.delay != 0 {
+		own, theirs = f.delay, leader.delay
+	}
+	if f.outpaces(leader) || leader.outpaces(f) {
+		own, theirs = own+dragsPerFailover*f.drag, theirs+dragsPerFailover*leader.drag
+	}
+	return theirs-own >= max(leastGain, theirs/5)
+}
+
+func (f fitness) wait() time.Duration {
+	return (f.delay + dragsPerFailover*f.drag).Round(time.Millisecond)
+}
+
+func (f fitness) outpaces(other fitness) bool { return other.drag >= 2*f.drag+leastDrag }
 
 // candidacy is a member's estimate, and its bid for the lead.
 type candidacy struct {
 	trip  roundTripper
 	every time.Duration
 	delay atomic.Int64 // Zero while it is unknown.
+	meter dragMeter
 
 	layout   *placement.Layout
 	revision int64 // Of layout.
@@ -39,34 +73,43 @@ func newCandidacy(m Member) *candidacy {
 	return &candidacy{trip: m.trip.steadied(), every: cmp.Or(m.estimateEvery, estimateEvery)}
 }
 
+func (c *candidacy) fitness() fitness { return fitness{time.Duration(c.delay.Load()), c.meter.drag()} }
+
 func (c *candidacy) intercept(ctx context.Context, request any, _ *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
-	if delay := time.Duration(c.delay.Load()); delay > 0 && len(metadata.ValueFromIncomingContext(ctx, delayKey)) > 0 {
-		_ = grpc.SetHeader(ctx, metadata.Pairs(delayKey, delay.String())) // Without it, the leader stays.
+	if len(metadata.ValueFromIncomingContext(ctx, delayKey)) > 0 {
+		own := c.fitness()
+		_ = grpc.SetHeader(ctx, metadata.Pairs(delayKey, own.delay.String(), dragKey, own.drag.String())) // Without it, the leader stays.
 	}
 	return serve(ctx, request)
 }
 
-// run estimates and bids until ctx ends.
+func (c *candidacy) keepEstimating(ctx context.Context, server *etcdserver.EtcdServer) {
+	for clock.Sleep(ctx, c.every) == nil {
+		c.delay.Store(int64(c.estimate(ctx, server)))
+	}
+}
+
+// run bids until ctx ends. A better place must last through several estimates. A drag has lasted already.
 func (c *candidacy) run(ctx context.Context, server *etcdserver.EtcdServer, roll *rollCall, log *slog.Logger) {
-	for wins := 0; clock.Sleep(ctx, c.every) == nil; {
-		own, leader := c.estimate(ctx, server), server.Lead()
-		c.delay.Store(int64(own))
-		theirs := leadersDelay(ctx, roll.leader(server))
+	pause := c.every / looksPerEstimate
+	for beatenAt := time.Now(); clock.Sleep(ctx, pause/2+rand.N(pause)) == nil; { // Two bids at once would move the lead twice.
+		leader := server.Lead()
+		theirs, own := fitnessOf(ctx, roll.leader(server)), c.fitness()
 		// A member that lags would take the lead late, and the store takes no write meanwhile.
-		if own == 0 || theirs-own < max(leastGain, theirs/5) || !isCurrent(ctx, server) {
-			wins = 0
+		if !own.beats(theirs) || server.IsLearner() || !isCurrent(ctx, server) || server.Lead() != leader {
+			beatenAt = time.Now()
 			continue
 		}
-		if wins++; wins < winsNeeded {
+		if !own.outpaces(theirs) && time.Since(beatenAt) < (winsNeeded-1)*c.every {
 			continue
 		}
-		wins = 0
 		call, cancel := context.WithTimeout(ctx, electionMs*time.Millisecond)
 		if server.MoveLeader(call, leader, uint64(server.MemberID())) == nil {
 			log.Info("this member has taken the lead of the control store, since failovers wait less for it",
-				"wait", own.Round(time.Millisecond), "before", theirs.Round(time.Millisecond))
+				"wait", own.wait(), "before", theirs.wait())
 		}
 		cancel()
+		beatenAt = time.Now()
 	}
 }
 
@@ -99,18 +142,15 @@ func (c *candidacy) estimate(ctx context.Context, server *etcdserver.EtcdServer)
 	return delay
 }
 
-// leadersDelay returns the estimate of a leader, which may be nil, or zero if it gives none.
-func leadersDelay(ctx context.Context, leader *Client) time.Duration {
+// fitnessOf asks a leader, which may be nil. What it does not tell is zero.
+func fitnessOf(ctx context.Context, leader *Client) fitness {
 	if leader == nil {
-		return 0
+		return fitness{}
 	}
-	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, delayKey, "?"), callTimeout)
-	defer cancel()
-	var header metadata.MD
-	_, err := etcdserverpb.NewKVClient(leader.pool.current().conn).Txn(ctx, &etcdserverpb.TxnRequest{}, grpc.Header(&header))
-	if err != nil || len(header.Get(delayKey)) == 0 {
-		return 0
+	header, _ := leader.askMember(ctx, delayKey, "?")
+	told := func(key string) time.Duration {
+		taken, _ := time.ParseDuration(strings.Join(header.Get(key), ""))
+		return taken
 	}
-	delay, _ := time.ParseDuration(header.Get(delayKey)[0])
-	return delay
+	return fitness{told(delayKey), told(dragKey)}
 }

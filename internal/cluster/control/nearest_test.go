@@ -55,8 +55,8 @@ func TestCallsGoToTheNearestMemberThatAnswers(t *testing.T) {
 		}{{0, false, far}, {2 * passedOverFor, false, near}, {0, true, far}, {0, false, far}, {passedOverFor, false, near}} {
 			time.Sleep(step.after)
 			stores[near].paused.Store(step.paused)
-			if _, err := p.commit(t.Context(), txn{}); err != nil || p.current().addr != step.want {
-				t.Fatalf("%+v: calls go to %s: %v", step, p.current().addr, err)
+			if _, err := p.commit(t.Context(), txn{}); err != nil || p.current().addr() != step.want {
+				t.Fatalf("%+v: calls go to %s: %v", step, p.current().addr(), err)
 			}
 		}
 	})

@@ -157,7 +157,7 @@ func (e *endpoint) greet(ctx context.Context) (outside bool, err error) {
 	var header metadata.MD
 	_, err = grpc_health_v1.NewHealthClient(e.conn).Check(ctx, &grpc_health_v1.HealthCheckRequest{}, grpc.Header(&header))
 	if err != nil && status.Code(err) != codes.Unimplemented {
-		return false, fmt.Errorf("control store at %s: %w", e.addr, err)
+		return false, fmt.Errorf("control store at %s: %w", e.addr(), err)
 	}
 	return len(header.Get(embeddedKey)) == 0, nil
 }
@@ -167,9 +167,9 @@ func (e *endpoint) greet(ctx context.Context) (outside bool, err error) {
 func (e *endpoint) recordRun(ctx context.Context, sameConnection bool) error {
 	found, err := e.readRun(ctx)
 	if err != nil {
-		return fmt.Errorf("control store at %s: %w", e.addr, err)
+		return fmt.Errorf("control store at %s: %w", e.addr(), err)
 	}
-	key := runPrefix + e.addr
+	key := runPrefix + e.addr()
 	reply, err := e.commit(ctx, txn{then: []clientv3.Op{clientv3.OpGet(key)}})
 	if err != nil {
 		return err

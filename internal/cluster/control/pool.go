@@ -36,6 +36,7 @@ type pool struct {
 	calledAt atomic.Pointer[time.Time]
 	called   chan struct{} // Gets a value for a call,
 	failed   chan struct{} // and this for a connection that starts to fail.
+	unsure   chan struct{} // Gets a value when the members may have changed.
 	stop     context.CancelFunc
 
 	mu        sync.Mutex
@@ -47,7 +48,7 @@ func newPool(o Options) (*pool, error) {
 		return nil, errors.New("no address of the control store was given")
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	p := &pool{extraTime: o.extraTime, connected: make(chan struct{}), called: make(chan struct{}, 1), failed: make(chan struct{}, 1), stop: stop}
+	p := &pool{extraTime: o.extraTime, connected: make(chan struct{}), called: make(chan struct{}, 1), failed: make(chan struct{}, 1), unsure: make(chan struct{}, 1), stop: stop}
 	p.calledAt.Store(new(time.Time))
 	for _, addr := range o.Endpoints {
 		e, err := newEndpoint(addr, o)
@@ -61,13 +62,16 @@ func newPool(o Options) (*pool, error) {
 		rand.Shuffle(len(p.endpoints), func(i, j int) { p.endpoints[i], p.endpoints[j] = p.endpoints[j], p.endpoints[i] })
 	}
 	for i, e := range p.endpoints {
-		go e.keepWarm(func() bool { return p.keeps(e) }, func() { p.announce(int32(i)) }, func() { signal(p.failed) })
+		go e.keepWarm(func() bool { return p.keeps(e) }, func() { p.announce(int32(i)); signal(p.unsure) }, func() { signal(p.failed); signal(p.unsure) })
 		if o.Examines {
 			go e.keepExamining(ctx)
 		}
 	}
 	go p.redial(ctx)
 	go p.tidy(ctx)
+	if len(p.endpoints) > 1 {
+		go p.followMembers(ctx, o.Logger)
+	}
 	return p, nil
 }
 
@@ -98,16 +102,19 @@ func (p *pool) announce(i int32) {
 }
 
 // redial paces the dials of failing members. A node whose shards are healthy makes no
-// calls, so an outage costs it little.
+// calls, so an outage costs it little. No failover waits for a frugal one sooner than VouchGrace.
 func (p *pool) redial(ctx context.Context) {
 	for pause, turn := minRedial, rand.N(len(p.endpoints)); ctx.Err() == nil; {
 		var due <-chan time.Time
 		var called <-chan struct{}
-		eager := time.Since(*p.calledAt.Load()) < eagerFor
+		frugal := p.frugal.Load()
+		eager := !frugal && time.Since(*p.calledAt.Load()) < eagerFor
 		switch {
 		case len(p.failing()) == 0:
 		case eager:
 			due, pause = time.After(pause-rand.N(pause/4)), min(pause*3/2, maxRedial)
+		case frugal:
+			due = time.After(idleRedial)
 		default:
 			due, called = time.After(idleRedial), p.called
 		}
@@ -145,7 +152,7 @@ func (p *pool) awaitAny(ctx context.Context) {
 func (p *pool) failing() (addrs []string) {
 	for _, e := range p.endpoints {
 		if e.conn.GetState() == connectivity.TransientFailure {
-			addrs = append(addrs, e.addr)
+			addrs = append(addrs, e.addr())
 		}
 	}
 	return addrs
@@ -157,14 +164,14 @@ func (c *Client) Unreached() (addrs []string, cut bool) {
 	outdated := 0
 	for _, e := range c.pool.endpoints {
 		if e.conn.GetState() == connectivity.TransientFailure || e.silent() {
-			if addrs = append(addrs, e.addr); !e.silent() && c.hearing.outdates(e.failedAt.Load()) {
+			if addrs = append(addrs, e.addr()); !e.silent() && c.hearing.outdates(e.failedAt.Load()) {
 				outdated++
 			}
 		}
 	}
 	if cut = 2*(len(addrs)-outdated) >= len(c.pool.endpoints); cut { // Without a quorum, not even a sound member can take part.
 		for _, e := range c.pool.endpoints {
-			addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == e.addr && e.runsAside() })
+			addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == e.addr() && e.runsAside() })
 		}
 	}
 	return addrs, cut || c.hearing.deaf()
@@ -177,6 +184,11 @@ func (p *pool) noteCall() {
 }
 
 func (p *pool) current() *endpoint { return p.endpoints[p.preferred.Load()] }
+
+func (p *pool) fromPreferred() []*endpoint {
+	first := p.preferred.Load()
+	return slices.Concat(p.endpoints[first:], p.endpoints[:first])
+}
 
 // proven is for a call that follows a race, and goes to one member. The preferred one may only have been quick to connect.
 func (p *pool) proven() *endpoint { return p.endpoints[p.answered.Load()] }

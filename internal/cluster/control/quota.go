@@ -103,7 +103,7 @@ func (c *Client) relieve(ctx context.Context, history *ownHistory, revision int6
 	}
 	for _, e := range c.pool.endpoints {
 		if err := e.shrink(ctx); err != nil {
-			return fmt.Errorf("%s: %w", e.addr, err)
+			return fmt.Errorf("%s: %w", e.addr(), err)
 		}
 	}
 	for _, a := range c.spaceAlarms(ctx) {

@@ -72,6 +72,7 @@ func (c *Client) WatchRefusal(ctx context.Context, nodes func() int) {
 		}
 		c.refusal.Store(&reason)
 		c.pool.soundAside(ctx)
+		signal(c.pool.unsure)
 	}
 }
 
@@ -84,8 +85,7 @@ func (c *Client) Refusal() string {
 }
 
 func (p *pool) askRefusal(ctx context.Context) (reason string) {
-	first := int(p.preferred.Load())
-	for _, e := range slices.Concat(p.endpoints[first:], p.endpoints[:first]) {
+	for _, e := range p.fromPreferred() {
 		s, err := e.status(ctx)
 		switch {
 		case slices.Contains(s.GetErrors(), wire.MajorityLost):

@@ -16,7 +16,7 @@ const roomAhead = 16 << 20
 func (m Member) database() string { return m.data("snap", "db") }
 
 // keepRoom holds space for etcd's database beyond its end, until ctx ends. etcd does that only for its log,
-// and exits at the first write that fails, so a disk that something else fills would end it at the next swap.
+// and stops at the first write that fails, so a disk that something else fills would halt it at the next swap.
 func (m Member) keepRoom(ctx context.Context) {
 	var held os.FileInfo
 	warned := false
@@ -32,7 +32,7 @@ func (m Member) keepRoom(ctx context.Context) {
 		case errors.Is(err, errors.ErrUnsupported):
 			return
 		case !warned:
-			m.Logger.Warn("this member is short of disk space, and exits once it has used what it holds", "reason", err)
+			m.Logger.Warn("this member is short of disk space, and pauses once it has used what it holds", "reason", err)
 			warned = true
 		}
 	}

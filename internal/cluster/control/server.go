@@ -88,6 +88,9 @@ func Serve(ctx context.Context, m Member) error {
 	if err := avoidProxies(); err != nil {
 		return err
 	}
+	if m.awaitRoom(ctx); ctx.Err() != nil {
+		return nil
+	}
 	for {
 		edition := given.Changed()
 		err := m.serve(ctx, given)
@@ -107,6 +110,9 @@ func Serve(ctx context.Context, m Member) error {
 		case errors.Is(err, errEtcdFailed) && !removed && strings.Contains(err.Error(), otherMembership):
 			m.Logger.Warn("joining the control store again, since a member had not yet heard of this one", "reason", err)
 			_ = clock.Sleep(ctx, callTimeout) // The next start sees an ended context.
+		case noRoom(err) && !removed:
+			m.startOver(err)
+			return err
 		case !removed && !errors.Is(err, errForgotten) && !errors.Is(err, errHalfFounded):
 			return err
 		case len(m.Members) <= 1: // Starting afresh would found a second store.
@@ -170,7 +176,7 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 	}
 	closing := new(closingTime)
 	config.GRPCAdditionalServerOptions = append(config.GRPCAdditionalServerOptions,
-		grpc.ChainUnaryInterceptor(closing.intercept, r.level.intercept, r.lag.interceptSounding, r.door.intercept, r.resumed.intercept, r.bid.intercept,
+		grpc.ChainUnaryInterceptor(closing.intercept, markMemberList, r.level.intercept, r.lag.interceptSounding, r.door.intercept, r.resumed.intercept, r.bid.intercept,
 			r.roll.intercept, r.stalls.intercept, r.reads.intercept, r.ledger.intercept, r.open.intercept,
 			r.roll.unanswered.intercept, r.roll.disputed.intercept, r.loss.intercept),
 		grpc.ChainStreamInterceptor(closing.interceptStream, r.lag.intercept))

@@ -92,7 +92,7 @@ func (e *endpoint) lookForOthers(ctx context.Context, revision int64) error {
 		reply, err := etcdserverpb.NewKVClient(e.conn).Range(ctx,
 			&etcdserverpb.RangeRequest{Key: []byte(keys[0]), RangeEnd: []byte(keys[1]), Revision: revision, CountOnly: true})
 		if err != nil {
-			return fmt.Errorf("look for other programs' keys at %s: %w", e.addr, rpctypes.Error(err))
+			return fmt.Errorf("look for other programs' keys at %s: %w", e.addr(), rpctypes.Error(err))
 		}
 		if reply.Count > 0 {
 			return errShared

@@ -73,7 +73,7 @@ func (p *pool) anyHangs(ctx context.Context) bool {
 	var asking sync.WaitGroup
 	for _, e := range p.endpoints {
 		asking.Go(func() {
-			socket, err := e.open(ctx, e.addr)
+			socket, err := e.open(ctx, e.addr())
 			if err == nil {
 				_ = socket.Close()
 			}

@@ -37,6 +37,12 @@ const (
 	tripGrowth = 250 * time.Microsecond
 )
 
+// For drag.go.
+const (
+	// dragEvery lets the pulse change between two samples, so that each fsync has something to save.
+	dragEvery = pulseEvery
+)
+
 // For endpoint.go.
 const (
 	connectTimeout = 2 * time.Second
@@ -106,11 +112,14 @@ const (
 
 // For leadership.go.
 const (
-	// estimateEvery also spaces out the comparisons with the leader.
 	estimateEvery = 3 * time.Second
-	// A member asks for the lead once it has been better so many times in a row, by a fifth and by leastGain.
+	// looksPerEstimate is how often a member compares itself with the leader in that time.
+	looksPerEstimate = 6
+	// A member asks for the lead once it has been better in so many estimates in a row, by a fifth and by leastGain.
 	winsNeeded = 3
 	leastGain  = 30 * time.Millisecond
+	// A member counts as slower than another if its drag is twice as long, and leastDrag more.
+	leastDrag = 100 * time.Millisecond
 )
 
 // For ledger.go.

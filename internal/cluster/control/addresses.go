@@ -1,0 +1,105 @@
+package control
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/metadata"
+)
+
+// whereabouts are the address that an endpoint was given, and the one to which its member has moved, if any.
+type whereabouts struct {
+	given string
+	moved atomic.Pointer[string]
+	dials atomic.Int64 // Since the last move or connection.
+}
+
+func (w *whereabouts) addr() string {
+	if moved := w.moved.Load(); moved != nil {
+		return *moved
+	}
+	return w.given
+}
+
+// nextDial gives every second turn to the given address, where the store may have been rebuilt.
+func (w *whereabouts) nextDial() string {
+	if w.dials.Add(1)%2 == 0 {
+		return w.given
+	}
+	return w.addr()
+}
+
+// settle keeps the address of the last dial, which has succeeded.
+func (w *whereabouts) settle() {
+	if dials := w.dials.Swap(0); dials > 0 && dials%2 == 0 {
+		w.moved.Store(nil)
+	}
+}
+
+// markMemberList tells a client that the addresses are the members' own. Those of an outside etcd could be a load balancer's.
+func markMemberList(ctx context.Context, request any, info *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
+	if info.FullMethod == etcdserverpb.Cluster_MemberList_FullMethodName {
+		_ = grpc.SetHeader(ctx, metadata.Pairs(embeddedKey, "yes")) // It fails only if the caller has left.
+	}
+	return serve(ctx, request)
+}
+
+// followMembers looks at the list of members whenever p.unsure says so, until ctx ends. It replaces only an
+// address that has been in that list, so a client that knows the members under other ones keeps those.
+func (p *pool) followMembers(ctx context.Context, log *slog.Logger) {
+	everListed := map[string]bool{}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-p.unsure:
+		}
+		listed := p.listedAddrs(ctx)
+		for _, addr := range listed {
+			everListed[addr] = true
+		}
+		for _, e := range p.endpoints {
+			free := slices.IndexFunc(listed, p.lacks)
+			if free < 0 || !everListed[e.addr()] || slices.Contains(listed, e.addr()) || e.conn.GetState() == connectivity.Ready {
+				continue
+			}
+			if log != nil {
+				log.Warn("a control member has a new address; put it in --control before the next start", "old", e.given, "new", listed[free])
+			}
+			e.moved.Store(&listed[free])
+			e.dials.Store(0)
+			e.redial()
+		}
+	}
+}
+
+func (p *pool) lacks(addr string) bool {
+	return !slices.ContainsFunc(p.endpoints, func(e *endpoint) bool { return e.addr() == addr })
+}
+
+// listedAddrs returns the voters' addresses, as the first connected member to answer has them.
+func (p *pool) listedAddrs(ctx context.Context) (addrs []string) {
+	for _, e := range p.fromPreferred() {
+		if e.conn.GetState() != connectivity.Ready {
+			continue
+		}
+		var header metadata.MD
+		call, cancel := context.WithTimeout(ctx, callTimeout)
+		list, err := etcdserverpb.NewClusterClient(e.conn).MemberList(call, &etcdserverpb.MemberListRequest{}, grpc.Header(&header))
+		if cancel(); err != nil {
+			continue
+		}
+		for _, m := range list.Members {
+			if len(header.Get(embeddedKey)) > 0 && !m.IsLearner && len(m.ClientURLs) > 0 {
+				addrs = append(addrs, reachable(hostOf(m.ClientURLs), hostOf(m.PeerURLs)))
+			}
+		}
+		break
+	}
+	return addrs
+}
