@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"fmt"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -19,28 +18,36 @@ func digestOf(l *placement.Layout) string {
 	return fmt.Sprintf("%s%016x", stamp(l.Version), xxh3.HashString(marshal(l)))
 }
 
-// checkLayout accuses a store that has forgotten a layout which it gave out: it holds an
-// older one, or another under the same version.
-func (c *Client) checkLayout(ctx context.Context, have *placement.Layout) error {
-	if have.Version == 0 || have.Cluster != *c.cluster.Load() {
+// renewLayout returns the store's layout, which may be have or nil, and where to watch from. A whole fleet may
+// call it at once, so it compares the digest itself: etcd would put a nested transaction into its log.
+func (c *Client) renewLayout(ctx context.Context, have *placement.Layout) (*placement.Layout, cursor, error) {
+	floor := c.Floor()
+	e, reply, err := c.small(ctx, clientv3.OpGet(digestKey))
+	if err != nil {
+		return nil, cursor{}, err
+	}
+	if string(valueOf(reply.Responses[0])) == digestOf(have) {
+		return have, cursor{e, reply.Header.Revision}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
+	defer cancel()
+	if reply, err = c.guard(ctx, e.commit, getLayout()); err != nil {
+		return nil, cursor{}, err
+	}
+	stored, err := storedLayout(reply.Responses[0].GetResponseRange().GetKvs())
+	if err == nil {
+		err = c.checkLayout(floor, have, stored)
+	}
+	return stored, cursor{e, reply.Header.Revision}, err
+}
+
+// checkLayout accuses a store that has forgotten a layout which it gave out: it holds none, an
+// older one, or another under the same version. Another release may have encoded the same one differently.
+func (c *Client) checkLayout(floor shard.Epoch, have, stored *placement.Layout) error {
+	if have.Version == 0 || have.Cluster != *c.cluster.Load() || stored != nil && stored.Version > have.Version {
 		return nil
 	}
-	floor := c.Floor()
-	asNew := clientv3.OpTxn([]clientv3.Cmp{stampAtLeast(layoutKey, have.Version)}, []clientv3.Op{clientv3.OpGet(digestKey)}, nil)
-	_, reply, err := c.small(ctx, asNew)
-	if err != nil {
-		return err
-	}
-	if found := reply.Responses[0]; found.GetResponseTxn().GetSucceeded() {
-		digest := string(valueOf(lastOf(found)))
-		if !strings.HasPrefix(digest, stamp(have.Version)) || digest == digestOf(have) {
-			return nil
-		}
-		// Another release may have encoded the same layout differently.
-		stored, err := c.Layout(ctx)
-		if err != nil || stored.Version != have.Version {
-			return err
-		}
+	if stored != nil && stored.Version == have.Version {
 		if change := placement.Diff(have, stored); !change.Regroups() && len(change.Homes) == 0 && change.Orders == nil {
 			return nil
 		}

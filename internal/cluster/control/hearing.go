@@ -1,11 +1,8 @@
 package control
 
 import (
-	"context"
 	"sync/atomic"
 	"time"
-
-	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 // hearing times how long the watch of the layout has been failing. A member that loses its quorum
@@ -25,15 +22,11 @@ func (h *hearing) outdates(failedAt *time.Time) bool {
 	return at != nil && failedAt != nil && at.After(*failedAt) && h.lostAt.Load() == nil
 }
 
-// hearAgain is bulk for the watch of the layout. The store may just have started, so the failing members are dialled at once.
-func (c *Client) hearAgain(ctx context.Context, op clientv3.Op) (*endpoint, *clientv3.TxnResponse, error) {
-	e, reply, err := c.bulk(ctx, op)
-	if err == nil {
-		c.hearing.regainedAt.Store(new(time.Now()))
-		c.hearing.lostAt.Store(nil)
-		for _, member := range c.pool.endpoints {
-			member.redial()
-		}
+// hearAgain notes that the watch of the layout is renewed. The store may just have started, so the failing members are dialled at once.
+func (c *Client) hearAgain() {
+	c.hearing.regainedAt.Store(new(time.Now()))
+	c.hearing.lostAt.Store(nil)
+	for _, member := range c.pool.endpoints {
+		member.redial()
 	}
-	return e, reply, err
 }

@@ -76,7 +76,7 @@ func (m Member) checkLag(ctx context.Context, g *lagGuard, server *etcdserver.Et
 				g.lagging.Store(new(make(chan struct{})))
 			}
 			lagging, served, warnAt = false, true, time.Now().Add(explainEvery)
-		case roll.anyCurrent(ctx, server):
+		case roll.onlyOthersCurrent(ctx, server):
 			if !lagging {
 				close(*g.lagging.Load())
 			}
@@ -98,6 +98,20 @@ func isCurrent(ctx context.Context, server *etcdserver.EtcdServer) bool {
 		_, err := server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(restartKey), CountOnly: true})
 		return err == nil
 	})
+}
+
+// onlyOthersCurrent reports that another member serves a read, and this one has not within lagGrace more. Its last read
+// alone would not tell: that also fails in an election, and all members would end their watches just as the store recovers.
+func (r *rollCall) onlyOthersCurrent(ctx context.Context, server *etcdserver.EtcdServer) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	before, own := beginRoll(server), make(chan bool, 1)
+	go func() { own <- isCurrent(ctx, server) || isCurrent(ctx, server) }()
+	if !r.anyCurrent(ctx, server) {
+		return false
+	}
+	defer time.AfterFunc(lagGrace, cancel).Stop()
+	return !<-own && before.holdsAt(beginRoll(server), memberTimeout)
 }
 
 // anyCurrent reports that another member serves reads.

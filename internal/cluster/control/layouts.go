@@ -136,34 +136,40 @@ func (c *Client) WatchLayout(ctx context.Context, have *placement.Layout, change
 		defer c.hearing.lose()
 		c.pool.awaitAny(ctx)
 		floor := c.Floor()
-		if c.checkLayout(ctx, have) != nil {
+		take := func(layout *placement.Layout) error {
+			if layout == nil || layout.Cluster != *c.cluster.Load() || layout.Version <= have.Version {
+				return nil
+			}
+			if err := c.checkTags(floor, have, layout); err != nil {
+				return err
+			}
+			if layout.Version > have.Version+1 {
+				c.witness.alert() // A rebuild skips versions.
+			}
+			have = layout
+			changed(layout)
+			return nil
+		}
+		// A lasting failure shows in Unreached, so it is only retried here.
+		stored, from, err := c.renewLayout(ctx, have)
+		if err != nil {
 			return
 		}
-		// The comparison spares a reconnecting node a layout that it has.
-		read := clientv3.OpTxn([]clientv3.Cmp{stampAtLeast(layoutKey, have.Version+1)}, []clientv3.Op{getLayout()}, nil)
-		// A lasting failure shows in Unreached, so it is only retried here.
-		_ = c.follow(ctx, c.hearAgain, read, &etcdserverpb.WatchCreateRequest{Key: []byte(changeKey)}, func(kvs []*mvccpb.KeyValue) error {
+		if c.hearAgain(); take(stored) != nil {
+			return
+		}
+		_ = from.watchPuts(ctx, &etcdserverpb.WatchCreateRequest{Key: []byte(changeKey)}, func(kvs []*mvccpb.KeyValue) error {
 			layout, err := nextLayout(have, kvs)
-			if err == nil && layout.Cluster == *c.cluster.Load() && layout.Version > have.Version {
-				if err := c.checkTags(floor, have, layout); err != nil {
-					return err
-				}
-				if layout.Version > have.Version+1 {
-					c.witness.alert() // A rebuild skips versions.
-				}
-				have = layout
-				changed(layout)
+			if err != nil {
+				return err
 			}
-			return err
+			return take(layout)
 		})
 	})
 }
 
-// nextLayout takes a whole layout, or changes to the last one.
+// nextLayout applies the changes that a watch has found.
 func nextLayout(have *placement.Layout, kvs []*mvccpb.KeyValue) (*placement.Layout, error) {
-	if string(kvs[0].Key) == layoutKey {
-		return storedLayout(kvs)
-	}
 	changes := make([]placement.Change, len(kvs))
 	for i, kv := range kvs {
 		if json.Unmarshal(kv.Value, &changes[i]) != nil {

@@ -85,7 +85,7 @@ func TestAForgottenLayoutIsNoticed(t *testing.T) {
 		if have.want != nil {
 			background(t, func(ctx context.Context) { node.WatchLayout(ctx, have.Layout, func(*placement.Layout) {}) })
 		} else {
-			err := node.checkLayout(t.Context(), have.Layout)
+			_, _, err := node.renewLayout(t.Context(), have.Layout)
 			must(t, err)
 		}
 		eventually(t, func() error {

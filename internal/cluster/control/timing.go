@@ -95,8 +95,9 @@ const (
 
 // For lag.go.
 const (
-	// lagEvery and callTimeout together leave a node time to defend its name within claimWait.
+	// lagEvery, callTimeout and lagGrace together leave a node time to defend its name within claimWait.
 	lagEvery = 250 * time.Millisecond
+	lagGrace = 250 * time.Millisecond
 	// A watcher checks its member this often, and gives it this long, since a whole fleet may move if it fails.
 	watchCheckEvery   = 2 * time.Second
 	watchCheckTimeout = 3 * time.Second

@@ -72,11 +72,7 @@ func (c *Client) catchUp(ctx context.Context, fetch fetcher, read clientv3.Op, f
 	if err != nil {
 		return cursor{}, err
 	}
-	op := reply.Responses[0]
-	if nested := op.GetResponseTxn().GetResponses(); len(nested) > 0 {
-		op = nested[0]
-	}
-	if kvs := op.GetResponseRange().GetKvs(); len(kvs) > 0 {
+	if kvs := reply.Responses[0].GetResponseRange().GetKvs(); len(kvs) > 0 {
 		err = found(kvs)
 	}
 	return cursor{e, reply.Header.Revision}, err
