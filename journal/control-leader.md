@@ -28,6 +28,6 @@ With primaries in every region, all members pay the same share of an election, a
 | Keep the estimates in the store | Each would be a write. A header on the roll call's empty transaction costs nothing, and a member of an earlier release gives none, so it keeps its lead. |
 
 **Price.** Every 3 s each member opens and closes a connection to the other members, and to two primaries in each region. A change of leader restarts the planner, and a swap that meets it is repeated.
-A cluster in one region makes no estimate. An etcd of your own is not steered.
+A cluster in one region makes no estimate, but its lead too [leaves a slow member](bugs/one-slow-control-leader.md). An etcd of your own is not steered.
 
 **Left.** The gain is yet to be measured on separate machines. The roll call is now [made ahead of need](one-swap.md#the-roll-call), which halves the times above.

@@ -26,6 +26,20 @@ A hash of all keys would be exact, but reads the whole store. If the followers t
 Repeating the test showed a fourth outcome, in about one run of fifteen: the third member leads, commits nothing, and so never answers a comparison. A member that has
 a leader and cannot get through now compares etcd's hashes, which need no commit. If they differ, a leader leaves, and a follower logs how to rebuild the store.
 
+## Tallies
+
+Restarts do not show every difference, and a member that was only paused served from its own history until its next comparison. The [checksums of a member's keys](bugs/damage-inside-a-control-value.md) give the exact hash
+without reading the store: their sum changes with each put, and a member keeps it for its last 4,096 revisions.
+
+A roll call names the caller's revision, and each member answers with its tally for that, or for its own if that is lower. One that differs does not count as present. So no swap passes a member that most others contradict.
+A node's read needs a call that began within 2 s, under the same leader and term. A member of an earlier release, or one with no revision in common, counts as before.
+
+| Who leaves | Verdict |
+|---|---|
+| A follower that differs from its leader, as for restarts | One damaged leader would empty the two sound members. |
+| The member that a majority outvotes, at once | Built first, and wrong. Two members that had gone back added the third's entries to their own, agreed on that mixture, and drove out the only true history. |
+| **The same, at its fourth comparison in a row** | Chosen. Followers whose restarts differ from their leader's have left by then. The outvoted member serves no node meanwhile. |
+
 ## What is left
 
-A member that was paused, and not restarted, can serve from its own history for a second. One that differs only in entries that change no key is not noticed, and may stall.
+A member that differs only in entries that change no key gives no wrong answer. If it stalls, `status` reports that it takes no part.

@@ -32,9 +32,11 @@ Four members cannot all be behind each other. `checkLag` compares its own read, 
 others, and so ends every watch just as the store recovers. A second read of its own would tell the cases apart. But at a hung member that
 adds 1.2 s, which takes most of the time that `claimWait` leaves a node to defend its name, so it was not added.
 
+The stall has since been [reproduced and fixed](bugs/store-stalls-after-its-leader-is-lost.md), and those ended watches were its cause.
+
 ## Dials by followers
 
 `pool.race` tries every member when calls fail at once, which leaves all five connections failing. `pool.redial` and `hearAgain` then
 dial each of them without asking `keeps`. So a frugal client connects to every member of a restarted store, until `tidy` hangs up 5 to
 10 s after its last call. While calls go on, it dials all five at least every 750 ms, and otherwise one every 600 ms: 5,000 to
-about 23,000 dials a second from 3,000 nodes. The cost in processor time was not measured. A fix must keep `VouchGrace` and `Unreached` true.
+about 23,000 dials a second from 3,000 nodes. The cost in processor time was not measured. A follower now [dials in turn](bugs/followers-dial-a-dead-store.md) in both cases.

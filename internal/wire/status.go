@@ -72,6 +72,8 @@ type StoreStatus struct {
 	Unerased int `json:"unerased,omitempty"`
 	// Unkept has the shards whose copies are of another history, and stay because they could not be saved.
 	Unkept []shard.ID `json:"unkept,omitempty"`
+	// Members has the members' addresses, if it reaches the store. Only Examine gives them.
+	Members []string `json:"members,omitempty"`
 	// Unreached has the addresses of the members that it cannot connect to, or that take no part in the store.
 	Unreached []string `json:"unreached,omitempty"`
 }

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** The member reads every key first, and reports damage with the next step. It leaves the folder as it is.
 
-**Cost.** One more pass over the keys at each start. The database has no checksums, so damage inside a value, or after the start, is still etcd's to find.
+**Cost.** One more pass over the keys at each start. Damage inside a value has [a check of its own](damage-inside-a-control-value.md).
 
 **Test.** `TestADamagedDatabaseIsReportedWithTheNextStep`.

@@ -1,13 +1,16 @@
-# Followers keep dialling a control store that is down
+# Followers kept dialling every member of a control store that was down
 
-Status: open.
+Status: fixed.
 
 **Found by** the run at full size, and a reading of the code afterwards.
 
 **How it showed.** While the store was down, nodes took 7% more processor time, and 562 reads failed. No link between the dials and those reads has been shown.
 
-**Cause.** While a follower makes calls, it dials every member at least every 750 ms. [The open questions](../open-questions-at-full-size.md#dials-by-followers) have the details.
+**Cause.** Each call made a client dial all failing members at short intervals, which is meant for a failover. A follower that called once a second made 15 dials a second.
 
-**Why it is open.** No fix has been tried. One must keep `VouchGrace` and `Unreached` true.
+**Fix.** A follower that keeps one connection dials the members in turn, one every 600 ms, whether or not it makes calls. That is 1.7 dials a second, or 5,000 from 3,000 nodes.
+It can be no slower, since it must reach any majority of five within `VouchGrace`.
 
-**Test.** `TestAFollowerDialsADeadStoreSeldom` is expected to fail.
+**Cost.** Such a follower, or a node that has no layout yet, finds a store that returns up to 1.8 s later.
+
+**Test.** `TestAFollowerDialsADeadStoreSeldom`.

@@ -1,11 +1,14 @@
-# One control leader with a slow disk makes a large failover miss its 10 s
+# One control leader with a slow disk made a large failover miss its 10 s
 
-Status: open.
+Status: fixed.
 
 The tester of histories delayed the fsyncs of the store's leader by 0.6 s, and killed the primary of 4,096 shards. Writes stopped for 10.6 to 12.3 s. With the same delay on another member, they stopped for under 2 s.
 
-The slow member kept the lead. A delay of under a second starts no election, a follower stands only if nothing commits, and the choice of a better leader weighs only distance. The failover takes two rounds of 35 transactions, and each waits for that disk.
+**Cause.** The slow member kept the lead. A delay of under a second starts no election, a follower stands only if nothing commits, and the choice of a better leader weighed only distance.
 
-No fix has been tried. Each member could time its own fsyncs, and a leader could hand over to one whose disk is much quicker.
+**Fix.** Four times a second, each member times its waits for a processor, an fsync and its database's lock. The median of the last five is its drag. A member asks for the lead if the leader's drag is twice its own and 100 ms more,
+unless its place would cost more than that saves. etcd's own figures would come too late, since the store is idle until the failover. The same trial now stops writes for 1.6 and 1.9 s.
 
-`TestALeaderWithASlowDiskHandsOver` is expected to fail. It slows the leader's database and shows that it keeps the lead, but does not time a failover.
+**Cost.** Each member of a store of several makes four small fsyncs a second, and asks its leader twice a second. A leader of an earlier release tells no drag, and keeps the lead.
+
+**Tests.** `TestALeaderWithASlowDiskHandsOver` and `TestOnlyAClearGainMovesTheLead`.

@@ -6,4 +6,4 @@ The tester of the control members and the limits moved every member, and then re
 
 A node reads `--control` only at its start. The members that had to replace the restarted one knew only the old addresses. So there is no safe order of single restarts, and the fault was in the manual.
 
-It now says to restart all nodes together, and to prefer host names, with which no node needs a restart. `TestMembersThatAllMoveFindEachOther` covers the move, and the scenario `kill-all` a restart of every node.
+It then said to restart all nodes together, and to prefer host names. Nodes now [learn the new addresses](nodes-keep-old-control-addresses.md). `TestMembersThatAllMoveFindEachOther` covers the move, and the scenario `kill-all` a restart of every node.

@@ -49,17 +49,37 @@ func markMemberList(ctx context.Context, request any, info *grpc.UnaryServerInfo
 	return serve(ctx, request)
 }
 
+// MemberAddrs returns the members' addresses as one of them has just listed them, or nil if the client is cut off. It sends nothing.
+func (c *Client) MemberAddrs() []string {
+	_, cut := c.Unreached()
+	if listed := c.pool.listed.Load(); listed != nil && !cut {
+		return *listed
+	}
+	return nil
+}
+
+// Suggest takes the MemberAddrs of another node, which is the only way to learn that all members have moved at once.
+func (c *Client) Suggest(addrs []string) {
+	select {
+	case c.pool.suggested <- addrs:
+	default:
+	}
+}
+
 // followMembers looks at the list of members whenever p.unsure says so, until ctx ends. It replaces only an
 // address that has been in that list, so a client that knows the members under other ones keeps those.
 func (p *pool) followMembers(ctx context.Context, log *slog.Logger) {
 	everListed := map[string]bool{}
 	for {
+		var listed []string
 		select {
 		case <-ctx.Done():
 			return
+		case listed = <-p.suggested:
 		case <-p.unsure:
+			listed = p.listedAddrs(ctx)
+			p.listed.Store(&listed)
 		}
-		listed := p.listedAddrs(ctx)
 		for _, addr := range listed {
 			everListed[addr] = true
 		}

@@ -32,7 +32,7 @@ var (
 // Options configures a Client.
 type Options struct {
 	Endpoints []string // HOST:PORT of each member.
-	// Logger, if set, is told of a long wait.
+	// Logger, if set, is told of a long wait, and of members that move. A node must set it.
 	Logger *slog.Logger
 	// Dialer, if set, opens the connections.
 	Dialer func(ctx context.Context, addr string) (net.Conn, error)

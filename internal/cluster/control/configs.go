@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -22,7 +23,7 @@ const (
 	maxTxnsInFlight = 8
 )
 
-// await is commit for a swap. A store with slow disks carries it out all the same, and each
+// await is commit for a swap, and for the read before it. A slow store carries it out all the same, and each
 // repeat would only make it slower, so the answer is worth waiting for.
 func (p *pool) await(ctx context.Context, t txn) (*clientv3.TxnResponse, error) {
 	return p.race(ctx, t, swapTimeout, hedgeDelay)
@@ -45,6 +46,13 @@ func (c *Client) ReadConfigs(ctx context.Context, ids []shard.ID) ([]shard.Confi
 }
 
 func (c *Client) readConfigValues(ctx context.Context, ids []shard.ID) (map[shard.ID][]byte, error) {
+	if !c.pool.frugal.Load() && c.pool.strain.Load() == 0 {
+		values, err := c.readShards(ctx, c.pool.await, configPrefix, ids)
+		if errors.Is(err, context.DeadlineExceeded) {
+			c.pool.strain.Store(maxStrain)
+		}
+		return values, err
+	}
 	if len(ids) < largeRead || c.pool.strain.Load() == 0 {
 		return c.readShards(ctx, c.pool.queue, configPrefix, ids)
 	}

@@ -106,7 +106,10 @@ func (r *rollCall) onlyOthersCurrent(ctx context.Context, server *etcdserver.Etc
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	before, own := beginRoll(server), make(chan bool, 1)
-	go func() { own <- isCurrent(ctx, server) || isCurrent(ctx, server) }()
+	go func() {
+		current := isCurrent(ctx, server)
+		own <- current || isCurrent(ctx, server) // The first may time out just before the others answer.
+	}()
 	if !r.anyCurrent(ctx, server) {
 		return false
 	}
@@ -116,23 +119,18 @@ func (r *rollCall) onlyOthersCurrent(ctx context.Context, server *etcdserver.Etc
 
 // anyCurrent reports that another member serves reads.
 func (r *rollCall) anyCurrent(ctx context.Context, server *etcdserver.EtcdServer) bool {
-	others, _ := r.connect(server)
-	return anyMember(ctx, others, func(ctx context.Context, other *Client) bool {
-		_, err := other.pool.commit(ctx, currentRead)
-		return err == nil
-	})
-}
-
-// anyMember tests the members side by side, and returns as soon as one passes.
-func anyMember(ctx context.Context, members []*Client, test func(context.Context, *Client) bool) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	passed := make(chan bool, len(members))
-	for _, member := range members {
-		go func() { passed <- test(ctx, member) }()
+	others, _ := r.connect(server)
+	answers := make(chan error, len(others))
+	for _, other := range others {
+		go func() {
+			_, err := other.pool.commit(ctx, currentRead)
+			answers <- err
+		}()
 	}
-	for range members {
-		if <-passed {
+	for range others {
+		if <-answers == nil {
 			return true
 		}
 	}

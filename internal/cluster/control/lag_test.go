@@ -20,6 +20,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/auth/authtest"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 // hangDisk holds the lock under which etcd writes its file, until the test ends.
@@ -135,7 +136,6 @@ func TestASwapOutwaitsSlowDisks(t *testing.T) {
 func TestASwapOutlastsALostLeaderBesideAStarvedMember(t *testing.T) {
 	t.Parallel()
 	const shareOfAFailover = 6 * time.Second
-	bug := knownbug.Sometimes(t, "store-stalls-after-its-leader-is-lost", "no swap was answered")
 	s := newTrio(t)
 	s.awaitWhole()
 	leader := 0
@@ -166,8 +166,7 @@ func TestASwapOutlastsALostLeaderBesideAStarvedMember(t *testing.T) {
 			return
 		}
 	}
-	bug.Errorf("no swap was answered in %v", shareOfAFailover)
-	awaitSwap(t, c, from)
+	t.Errorf("no swap was answered in %v", shareOfAFailover)
 }
 
 func TestASwapWaitsBehindAnotherWriteToSlowDisks(t *testing.T) {
@@ -191,10 +190,39 @@ func TestASwapWaitsBehindAnotherWriteToSlowDisks(t *testing.T) {
 	}
 }
 
-// awaitSwap requires that the store answers a swap once its fault is over.
-func awaitSwap(t *testing.T, c *Client, from []shard.Config) {
-	eventually(t, func() error {
-		_, err := c.SwapConfigs(t.Context(), lastRestart(t, c), successors(from, pair...))
-		return err
-	})
+// etcd takes its database's lock for two fsyncs, a tenth of a second after the last two. A failover has two swaps, with a read before each.
+func TestAFailoverOutlastsSlowDisksOnEveryMember(t *testing.T) {
+	t.Parallel()
+	const fsync, promised = 3 * time.Second, 10 * time.Second
+	bug := knownbug.Sometimes(t, "k48-slow-control-disks", "the store has not answered")
+	s := newTrio(t)
+	s.awaitWhole()
+	c := s.watchAll()
+	join(t, c, 0, 0)
+	watch(t, c)(3)
+	first, last := readAll(t, c, 1)[0], lastRestart(t, c)
+	ctx, cancel := context.WithTimeout(t.Context(), promised)
+	var disks sync.WaitGroup
+	defer disks.Wait()
+	defer cancel()
+	for i := range s.servers {
+		writes := s.servers[i].Load().Backend().BatchTx()
+		writes.LockOutsideApply()
+		disks.Go(func() {
+			for ; clock.Sleep(ctx, 2*fsync) == nil; writes.LockOutsideApply() {
+				writes.Unlock()
+				time.Sleep(100 * time.Millisecond)
+			}
+			writes.Unlock()
+		})
+	}
+	for now := first; now.Epoch < first.Epoch+2; time.Sleep(hedgeDelay) {
+		if ctx.Err() != nil {
+			bug.Fatalf("the store has not answered two swaps in %v", promised)
+		}
+		from, _ := c.ReadConfigs(ctx, []shard.ID{0}) // After a failure there is nothing to swap.
+		if to, _ := c.SwapConfigs(ctx, last, successors(from, pair...)); to != nil {
+			now = to[0]
+		}
+	}
 }

@@ -112,3 +112,22 @@ func TestALeaderWithASlowDiskHandsOver(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAClearGainMovesTheLead(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		own, leader fitness
+		want        bool
+	}{
+		"a slow leader in one region":    {fitness{0, ms}, fitness{0, 600 * ms}, true},
+		"a slow leader in a good place":  {fitness{500 * ms, ms}, fitness{300 * ms, 600 * ms}, true},
+		"disks that are about as slow":   {fitness{0, 900 * ms}, fitness{0, 1500 * ms}, false},
+		"disks that are both quick":      {fitness{0, ms}, fitness{0, 50 * ms}, false},
+		"a good place, with a slow disk": {fitness{300 * ms, 600 * ms}, fitness{500 * ms, ms}, false},
+		"a leader that tells nothing":    {fitness{300 * ms, ms}, fitness{}, false},
+	} {
+		if got := test.own.beats(test.leader); got != test.want || got && test.leader.beats(test.own) {
+			t.Errorf("%s: the lead moves: %t, and back: %t", name, got, test.leader.beats(test.own))
+		}
+	}
+}

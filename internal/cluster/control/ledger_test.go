@@ -58,6 +58,7 @@ func TestARunningMemberServesNoDamagedValue(t *testing.T) {
 			watch(t, c)(3)
 			database := s.servers[0].Load().Backend()
 			database.ForceCommit()
+			must(t, c.write(t.Context(), clientv3.OpPut("k", ""))) // Until the next write, etcd reads from its copy of the last ones.
 			database.BatchTx().LockOutsideApply()
 			flip(t, m, change)
 			database.BatchTx().Unlock()

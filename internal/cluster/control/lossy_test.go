@@ -68,14 +68,13 @@ func newRelayedTrio(t *testing.T) *relayedTrio {
 			}
 			return s.stalled(i, parsed.Header.Get("X-Server-From"))
 		})
-		config.AdvertisePeerUrls, config.AdvertiseClientUrls = []url.URL{{Scheme: "http", Host: relay}}, config.ListenClientUrls
+		config.AdvertisePeerUrls = []url.URL{{Scheme: "http", Host: relay}}
 	}
 	s.servers, _ = startPlainTrio(t, configs)
 	for _, server := range s.servers {
-		watch, roll := newStallWatch(), new(rollCall)
+		watch := newStallWatch()
 		s.watches = append(s.watches, watch)
-		t.Cleanup(roll.close)
-		background(t, func(ctx context.Context) { watch.run(ctx, server, roll, slog.New(slog.DiscardHandler)) })
+		background(t, func(ctx context.Context) { watch.run(ctx, server, slog.New(slog.DiscardHandler)) })
 	}
 	return s
 }
@@ -138,7 +137,7 @@ func TestALeaderWhoseEntriesStallGivesWay(t *testing.T) {
 	s.awaitWrite(first)
 }
 
-// The follower that lags has the first writes, and so would be the first to stand.
+// The follower that lags has the first writes, but could not win. Its failed read keeps it from standing.
 func TestAStalledLeaderGivesWayToTheFollowerThatDoesNotLag(t *testing.T) {
 	t.Parallel()
 	s := newRelayedTrio(t)

@@ -23,6 +23,10 @@ type txn struct {
 	then, otherwise []clientv3.Op
 }
 
+func (t txn) onlyReads() bool {
+	return !slices.ContainsFunc(t.then, func(op clientv3.Op) bool { return !op.IsGet() })
+}
+
 // pool chooses among the members itself. etcd's own client spreads calls over
 // all of them, and keeps sending a share to one that is paused.
 type pool struct {
@@ -33,11 +37,13 @@ type pool struct {
 	answered  atomic.Int32 // The endpoint that won the last race.
 	strain    atomic.Int32 // Queued calls that have timed out since a quick answer.
 
-	calledAt atomic.Pointer[time.Time]
-	called   chan struct{} // Gets a value for a call,
-	failed   chan struct{} // and this for a connection that starts to fail.
-	unsure   chan struct{} // Gets a value when the members may have changed.
-	stop     context.CancelFunc
+	calledAt  atomic.Pointer[time.Time]
+	called    chan struct{} // Gets a value for a call,
+	failed    chan struct{} // and this for a connection that starts to fail.
+	unsure    chan struct{} // Gets a value when the members may have changed.
+	suggested chan []string
+	listed    atomic.Pointer[[]string]
+	stop      context.CancelFunc
 
 	mu        sync.Mutex
 	connected chan struct{} // Closed and replaced when any endpoint connects.
@@ -48,7 +54,8 @@ func newPool(o Options) (*pool, error) {
 		return nil, errors.New("no address of the control store was given")
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	p := &pool{extraTime: o.extraTime, connected: make(chan struct{}), called: make(chan struct{}, 1), failed: make(chan struct{}, 1), unsure: make(chan struct{}, 1), stop: stop}
+	p := &pool{extraTime: o.extraTime, connected: make(chan struct{}), called: make(chan struct{}, 1), failed: make(chan struct{}, 1), stop: stop}
+	p.unsure, p.suggested = make(chan struct{}, 1), make(chan []string, 1)
 	p.calledAt.Store(new(time.Time))
 	for _, addr := range o.Endpoints {
 		e, err := newEndpoint(addr, o)
@@ -69,7 +76,7 @@ func newPool(o Options) (*pool, error) {
 	}
 	go p.redial(ctx)
 	go p.tidy(ctx)
-	if len(p.endpoints) > 1 {
+	if len(p.endpoints) > 1 || o.Logger != nil { // Otherwise the client is meant for one member.
 		go p.followMembers(ctx, o.Logger)
 	}
 	return p, nil
@@ -233,6 +240,7 @@ func (p *pool) race(ctx context.Context, t txn, timeout, hedgeAfter time.Duratio
 	count, first := int32(len(p.endpoints)), p.preferNearest()
 	results := make(chan result, count)
 	var sent, failed int32
+	began := time.Now()
 	for {
 		var hedge <-chan time.Time
 		if sent < count {
@@ -255,6 +263,10 @@ func (p *pool) race(ctx context.Context, t txn, timeout, hedgeAfter time.Duratio
 			if failed++; failed == count || ctx.Err() != nil {
 				p.passOver(first, (first+1)%count)
 				return nil, r.err
+			}
+			if failed == count/2+1 && hedgeAfter == hedgeDelay && t.onlyReads() { // An election has failed it, and the rest may be cut off.
+				cutOff := time.AfterFunc(callTimeout+p.extraTime-time.Since(began), cancel)
+				defer cutOff.Stop()
 			}
 		}
 	}

@@ -65,7 +65,7 @@ func (r *running) run(ctx context.Context, etcd *embed.Etcd, given *auth.Credent
 	chore(func() { r.keepRoom(ctx) })
 	if len(r.Members) > 1 {
 		chore(func() { r.roll.callAhead(ctx, server) })
-		chore(func() { r.stalls.run(ctx, server, r.roll, r.Logger) })
+		chore(func() { r.stalls.run(ctx, server, r.Logger) })
 		chore(func() { padLog(ctx, server) })
 		chore(func() { r.bid.meter.run(ctx, server, r.data(pulseFile)) })
 		chore(func() { r.bid.keepEstimating(ctx, server) })

@@ -16,9 +16,6 @@ import (
 // Raft keeps a leader for as long as its heartbeats arrive, and they take another connection than its entries.
 // Here, as in rule S16, only progress renews the role.
 
-// turnsYielded outlasts the longest wait of a member that is ahead. That one may get no write, and so never stand.
-const turnsYielded = 3
-
 // stallWatch is signalled by each slow write.
 type stallWatch chan struct{}
 
@@ -35,9 +32,7 @@ func (w stallWatch) intercept(ctx context.Context, request any, _ *grpc.UnarySer
 func (w stallWatch) timeWrite() *time.Timer { return time.AfterFunc(slowWrite, func() { signal(w) }) }
 
 // run stands for election whenever the leader has stalled, until ctx ends.
-func (w stallWatch) run(ctx context.Context, server *etcdserver.EtcdServer, roll *rollCall, log *slog.Logger) {
-	var yieldedAt uint64 // The commit at which it last let another go first, and how often.
-	var yielded int
+func (w stallWatch) run(ctx context.Context, server *etcdserver.EtcdServer, log *slog.Logger) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -45,20 +40,7 @@ func (w stallWatch) run(ctx context.Context, server *etcdserver.EtcdServer, roll
 		case <-w:
 		}
 		self, leader, term := uint64(server.MemberID()), server.Lead(), server.Term()
-		if leader == 0 || leader == self || server.IsLearner() {
-			continue
-		}
-		committed, behind := server.CommittedIndex(), make(chan bool, 1)
-		go func() { behind <- roll.followerIsPast(ctx, server, committed) }()
-		if !onlyHeartbeatsPass(ctx, server) || server.Term() != term {
-			continue
-		}
-		if committed != yieldedAt {
-			yieldedAt, yielded = committed, 0
-		}
-		// It would lose, and the stalled leader would as likely as not win again.
-		if <-behind && yielded < turnsYielded {
-			yielded++
+		if leader == 0 || leader == self || server.IsLearner() || !onlyHeartbeatsPass(ctx, server) || server.Term() != term {
 			continue
 		}
 		// The leader would send this in a handover, but only once its entries had arrived.
@@ -82,15 +64,4 @@ func onlyHeartbeatsPass(ctx context.Context, server *etcdserver.EtcdServer) bool
 	read, cancel := context.WithTimeout(ctx, slowWrite)
 	defer cancel()
 	return isCurrent(read, server) && server.CommittedIndex() == committed
-}
-
-// followerIsPast reports that another follower has committed more.
-func (r *rollCall) followerIsPast(ctx context.Context, server *etcdserver.EtcdServer, committed uint64) bool {
-	ctx, cancel := context.WithTimeout(ctx, leaderTurn)
-	defer cancel()
-	others, _ := r.connect(server)
-	return anyMember(ctx, others, func(ctx context.Context, other *Client) bool {
-		theirs, _ := other.pool.current().status(ctx)
-		return theirs.GetRaftIndex() > committed && theirs.Leader != theirs.Header.MemberId
-	})
 }

@@ -16,8 +16,19 @@ func mayBeFrugal(layout *placement.Layout, node shard.NodeID) bool {
 // fitStoreConnections connects to every control member while the node is in a sync set, or is planned for one.
 func (n *node) fitStoreConnections() {
 	layout := n.layout.Load()
-	n.store.SetFrugal(mayBeFrugal(layout, n.ID) && !slices.ContainsFunc(layout.ShardsOf(n.ID), func(id shard.ID) bool {
-		_, listed := n.config(id).Listed(n.ID)
-		return listed
-	}))
+	needed := !mayBeFrugal(layout, n.ID)
+	if !needed {
+		_, needed = n.anySeat(layout)
+	}
+	n.store.SetFrugal(!needed)
+}
+
+// anySeat returns a shard in whose sync set the node is.
+func (n *node) anySeat(layout *placement.Layout) (shard.ID, bool) {
+	for _, id := range layout.ShardsOf(n.ID) {
+		if _, listed := n.config(id).Listed(n.ID); listed {
+			return id, true
+		}
+	}
+	return 0, false
 }

@@ -61,7 +61,7 @@ func (n *node) layoutVersion() shard.LayoutVersion {
 func (n *node) examine(id shard.ID) wire.NodeStatus {
 	status := wire.NodeStatus{Node: n.ID}
 	n.engine.stepForClient(func(c *core.Core) {
-		status.Layout = n.layoutVersion()
+		status.Layout, status.Store.Members = n.layoutVersion(), n.store.MemberAddrs()
 		status.Boot, status.Leaving, status.At = c.Self().Boot, c.Leaving(), wire.MicrosOf(time.Now())
 		if held, ok := c.Copy(id); ok {
 			held.Trail = n.trail(held)

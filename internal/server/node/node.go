@@ -291,6 +291,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.tasks.Go(func() { configs.reads.runInTurn(ctx) })
 	n.tasks.Go(func() { n.store.WatchLayout(ctx, layout, n.adoptUnlessHalted) })
 	n.tasks.Go(func() { n.store.WatchRefusal(ctx, func() int { return len(n.layout.Load().Nodes) }) })
+	n.tasks.Go(func() { n.seekStore(ctx) })
 	n.tasks.Go(func() { n.opposeSecondCluster(ctx) })
 	n.serveRedis(ctx, guests)
 	n.serving.Store(true)

@@ -152,6 +152,12 @@ const (
 	maxQueryWait = 4 * time.Second
 )
 
+// For seekstore.go.
+const (
+	// seekEvery is how often a member of a sync set asks, while it cannot reach the control store.
+	seekEvery = 3 * time.Second
+)
+
 // For shrink.go.
 const (
 	// maxShrinkRest bounds how long a small copy takes to learn of deletes.
