@@ -60,3 +60,5 @@ One list would have had to carry both, and was not built.
 
 `TestALeaderWhoseEntriesStallGivesWay` failed once in CI, and then in 3 of 172 runs on a busy machine. In all three, the one follower that it writes through had missed the entry before the stall, which had committed through the other.
 Such a member cannot win an election. A real client asks the other member too, and the test did not. It now stalls the leader once every member has that entry, with the same limit, and passed 184 runs of 184.
+`TestAStalledLeaderGivesWayToTheFollowerThatDoesNotLag` has that case, with writes through both followers. They resumed after 3.0 to 4.2 s in 40 runs. I expected the lagging one to stand first and spoil the election,
+and built a rule that made it wait. That changed nothing, since its own read fails and so it never stands, and the rule was dropped.

@@ -164,6 +164,9 @@ func (m Member) serve(ctx context.Context, given *auth.Credentials) error {
 	}
 	var checked tallies
 	if r.neverLed = !r.hadData || m.progress() < elected; r.hadData {
+		if err := m.finishInstall(); err != nil {
+			return err
+		}
 		if checked, err = m.checkDatabase(); err != nil {
 			return err
 		}
