@@ -190,6 +190,7 @@ func recordWithFaults(ctx context.Context, o Options, scenario faults.Scenario, 
 	}
 	o.Log.Info("cluster ready", "nodes", len(cluster.Nodes), "scenario", scenario.Name, "seed", o.Seed)
 	o.Addr, o.Credentials = strings.Join(cluster.Addrs(), ","), cluster.AdminCredentials() // A shard's feed needs them.
+	o.Anywhere = shape.WAN != ""
 	return workload.Record(ctx, o.Options, o.Recovery, func(r *workload.Recorder) error {
 		return faults.Run(ctx, cluster, r, scenario, o.Duration, o.Log)
 	})

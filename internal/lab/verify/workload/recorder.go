@@ -34,7 +34,7 @@ type Options struct {
 	// OldNodes says that some nodes run release 3b92399. Their Redis clients are spared
 	// the requests that it is known to get wrong.
 	OldNodes bool
-	// Anywhere says that this machine may be in any of the cluster's regions.
+	// Anywhere says that the clients may be in any of the cluster's regions.
 	Anywhere bool
 
 	Credentials string // A client's folder, or empty for an open cluster.
