@@ -27,6 +27,7 @@ func TestCrowdIsServedAfterAPowerLoss(t *testing.T) {
 	after := load.measure(servedFor)
 	load.Open(load.focus)
 	r.wantShare(bug, "10s after the restart", after, leastServed)
+	load.wantSomeService(after)
 	load.finish()
 }
 
@@ -47,6 +48,7 @@ func TestCrowdIsServedWhileThePrimariesRegionIsDeaf(t *testing.T) {
 	during, after := load.measure(writesWithin), load.measure(servedFor)
 	load.Open(load.focus)
 	r.wantShare(writes, "10s after the region went deaf", after, leastServed)
+	load.wantSomeService(after)
 	f, err := during.Figures(t.Context())
 	if r.must(err); f.Reads.Failed > 0 {
 		reads.Errorf("%d reads failed while five regions were well: %v", f.Reads.Failed, f.Failures)

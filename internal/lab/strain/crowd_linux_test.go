@@ -79,6 +79,7 @@ func stopUnderACrowd(t *testing.T, verdict testing.TB, room processors, members 
 	r.wantShare(t, "during the stop", during, 0)
 	r.wantShare(t, "just after it", recovering, 0)
 	r.wantShare(verdict, fmt.Sprint(backWithin, " after it"), after, leastServed)
+	load.wantSomeService(after)
 	load.finish()
 }
 
@@ -99,6 +100,24 @@ func (b *background) measure(d time.Duration) *bench.Period {
 	w := b.Open(b.focus)
 	time.Sleep(d)
 	return w
+}
+
+// wantSomeService is the outer limit of these bugs. With the load still on, a tenth of its writes and of its reads
+// must be answered again within two minutes, however late.
+func (b *background) wantSomeService(latest *bench.Period) {
+	b.rig.t.Helper()
+	for limit := time.Now().Add(2 * time.Minute); ; {
+		f, err := latest.Figures(b.rig.t.Context())
+		if b.rig.must(err); min(f.Writes.PerSecond, f.Reads.PerSecond) >= crowdRate/10 {
+			return
+		}
+		if time.Now().After(limit) {
+			b.rig.t.Errorf("the crowd keeps the cluster down: %.0f writes and %.0f reads a second: %v", f.Writes.PerSecond, f.Reads.PerSecond, f.Failures)
+			return
+		}
+		latest = b.measure(servedFor)
+		b.Open(b.focus)
+	}
 }
 
 func (r *rig) wantShare(t testing.TB, when string, w *bench.Period, least float64) {

@@ -27,31 +27,38 @@ func TestTheMostShardsThatTheFlagsAllowAreServed(t *testing.T) {
 		}
 		cluster.Stop()
 	}()
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	if err := cluster.WaitReady(ctx); err != nil {
-		bug.Fatal(err)
+	// The bug makes a step late. One that takes two minutes more fails the test.
+	within := func(limit time.Duration, what string, step func(context.Context) error) {
+		t.Helper()
+		try := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), limit)
+			defer cancel()
+			return step(ctx)
+		}
+		outerLimit := time.Now().Add(limit + 2*time.Minute)
+		for err := try(); err != nil; err = try() {
+			if bug.Errorf("%s: %v", what, err); t.Failed() || time.Now().After(outerLimit) {
+				t.Fatalf("%s did not end: %v", what, err)
+			}
+			time.Sleep(time.Second)
+		}
 	}
+	within(30*time.Second, "the start", cluster.WaitReady)
 	time.Sleep(2 * shard.MaxAge) // The unread answers take a while to pile up.
-	client, err := cascade.Dial(t.Context(), cluster.Addr(), cascade.Options{})
-	if err != nil {
-		bug.Fatal(err)
-	}
+	var client *cascade.Client
+	within(time.Minute, "the dial", func(context.Context) error {
+		client, err = cascade.Dial(t.Context(), cluster.Addr(), cascade.Options{})
+		return err
+	})
 	defer client.Close()
-	writeWithin := func(limit time.Duration) error {
-		ctx, cancel := context.WithTimeout(t.Context(), limit)
-		defer cancel()
+	write := func(ctx context.Context) error {
 		var writes errgroup.Group
 		for key := range 50 {
 			writes.Go(func() error { _, err := client.Put(ctx, strconv.Itoa(key), nil); return err })
 		}
 		return writes.Wait()
 	}
-	if err := writeWithin(shard.MaxAge); err != nil {
-		bug.Fatal(err)
-	}
+	within(shard.MaxAge, "the first writes", write)
 	cluster.Nodes[0].Kill()
-	if err := writeWithin(10 * time.Second); err != nil {
-		bug.Fatalf("after the primary died: %v", err)
-	}
+	within(10*time.Second, "the failover", write)
 }
