@@ -42,14 +42,38 @@ Visiting a chunk's receipts with no list in between took an id from 477, 394 and
 
 The price is that one member which restarts alone works at full speed until it hears that it has been replaced.
 
-## What is left
+## What was left
 
-The wait still grows with the write rate. Nearly all writes have new ids, and need only a proof of that.
+The wait still grew with the write rate. Nearly all writes have new ids, and need only a proof of that.
 
 | Option, not built | Cost |
 |---|---|
 | A member saves each client's highest count, with the positions that this covers. A higher count is new. | A new file in the folder. Ids that callers choose would still wait. |
 | A write tells when its call began. One that began after the node's start cannot be in the old part. | A new field, which every hop must translate to its clock, and on which applying once would rest. |
+
+## A sieve first
+
+`TestSlice` still took 15 to 19 s after its power loss. The table has the seconds until 99% of 86 shards take writes, under seeds 301 to 304. The power is off for 4 to 6.5 s of them.
+
+| Index | Seconds |
+|---|---|
+| At its usual price of 1 µs an id | 17.4, 15.3, 19.1, 17.5 |
+| At no price, to see what it is worth | 8.2, 7.8, 7.8, 8.4 |
+| At a tenth of the price | 8.2, 7.7, 7.9, 8.3 |
+| At a third, which is about its real price on a quick host | 11.4, 7.8, 8.8, 8.8 |
+| **A sieve first, at 0.28 of the price, and then the whole index with rests** | 11.8, 8.0, 8.8, 9.5 |
+
+So the index was most of the wait, and a third of its price buys nearly all that there is to gain. On a busy host, `BenchmarkIndexOfAShard` took 323 to 346 ns to index an id, 94 to 112 to sieve it, and 100 to 105 with the last 5 s indexed. The simulator's price has that ratio.
+The last 5 s are indexed at once because the writes that were under way are repeated at once, on every shard.
+
+| Option, not built | Why |
+|---|---|
+| Each flush saves a sieve. | It needs a new format, and work on all 63 copies. Up to a third of the ids are not flushed yet, and must be read anyway. The table shows what a tenth of the price would gain. |
+| Shards are indexed side by side. | It helps only where processors are spare. Three real nodes on six processors, with 17 million ids from 150 s at their full rate, took writes 5.6 and 5.9 s after a restart even with no sieve. Opening and replaying the log was over 3 s of that. |
+
+An inquiry for a Redis watch also reads the index, and names no id that a sieve could test. My first version would have answered it from the last 5 s alone, and so missed a lost watch. It waits for the whole index.
+
+Four real nodes were restarted three times on folders from `c8817e44`, after 25 s at their full rate. New writes were answered after 0.8 to 1.2 s, and repeats of old ones after 1.2 to 1.7 s. Each of about 900 repeats got its first answer.
 
 ## With 1,024 shards
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // A crowd leaves a node few steps a second. The index has nearly 200 pages, and must not take a step for each.
@@ -30,10 +31,17 @@ func TestRestartedMembersOnBusyMachinesSoonHaveTheirRequestIDs(t *testing.T) {
 
 // Each shard has the ids of three minutes of writes, and the members have a twentieth of a processor to spare.
 func TestP5OutlastsTheIndexOfManyRequestIDs(t *testing.T) {
+	restartWithRequestIDs(t, t, 200_000)
+}
+
+func TestP5OutlastsTheSieveOfFourTimesAsManyRequestIDs(t *testing.T) {
+	restartWithRequestIDs(t, knownbug.Always(t, "new-primary-indexes-before-writes", "still reads its request ids"), 800_000)
+}
+
+func restartWithRequestIDs(t *testing.T, verdict testing.TB, eachShard int) {
 	t.Parallel()
-	bug := knownbug.Always(t, "new-primary-indexes-before-writes", "still reads its request ids")
 	c := calmCluster(t, shape{nodes: 5, shards: 4, syncSets: 1})
-	c.oldReceipts = 200_000
+	c.oldReceipts = eachShard
 	c.limitProcessors(0.05)
 	for _, n := range c.shuffledMembers(c.store.config(0)) {
 		n.kill()
@@ -46,9 +54,50 @@ func TestP5OutlastsTheIndexOfManyRequestIDs(t *testing.T) {
 		})
 	}
 	if c.advance(writableWithin); says("ids of its recent writes") {
-		bug.Error("a primary still reads its request ids")
+		verdict.Error("a primary still reads its request ids")
 	}
 	if !c.await(time.Minute, lookEvery, func() bool { return !says("") }) || c.err != nil {
 		t.Errorf("writes did not resume: %v%s", c.err, c.describe(0))
+	}
+}
+
+// The whole index takes over 15 s here, unless a write waits for it.
+func TestOnlyARepeatOfAnOlderWriteWaitsForTheWholeIndex(t *testing.T) {
+	t.Parallel()
+	c := calmCluster(t, shape{nodes: 5, shards: 2, syncSets: 1})
+	writer := c.newClient(world.Regions[0])
+	increment := func(id shard.ID) *write {
+		return c.newWrite(id, shard.Op{Kind: shard.OpIncrement, Key: []byte("k"), Number: 1})
+	}
+	send := func(w *write, within time.Duration) shard.Position {
+		t.Helper()
+		w.done = false
+		if writer.submit(w); !c.await(within, lookEvery, func() bool { return w.done }) || c.err != nil {
+			t.Fatalf("%v was not answered rightly within %v: %v", w, within, c.err)
+		}
+		return w.result.Position
+	}
+	older := []*write{increment(0), c.newSeries(1, 2, func() *write { return increment(1) })}
+	first := []shard.Position{send(older[0], time.Second), send(older[1], time.Second)}
+	c.advance(6 * time.Second)
+	newer := []*write{increment(0), increment(1)}
+	second := []shard.Position{send(newer[0], time.Second), send(newer[1], time.Second)}
+
+	c.oldReceipts = 2_000_000
+	c.limitProcessors(1)
+	for _, n := range c.shuffledMembers(c.store.config(0)) {
+		n.kill()
+		n.start()
+	}
+	c.advance(3 * time.Second)
+	for id := range shard.ID(2) {
+		if send(increment(id), time.Second); send(newer[id], time.Second) != second[id] {
+			t.Errorf("%v was applied twice", newer[id])
+		}
+	}
+	for id := range shard.ID(2) {
+		if send(older[id], 6*time.Second) != first[id] {
+			t.Errorf("%v was applied twice", older[id])
+		}
 	}
 }

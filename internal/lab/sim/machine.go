@@ -15,9 +15,10 @@ const (
 	entryPrice     = 6 * time.Microsecond  // To log and apply one.
 	writePrice     = 15 * time.Microsecond // To take one attempt, and answer it.
 	fsyncPrice     = 300 * time.Microsecond
-	tickPrice      = time.Microsecond     // For the timers of one copy. A member's take twice that, and a primary's four times.
-	receiptPrice   = time.Microsecond     // To index one.
-	recordPrice    = 5 * time.Microsecond // For each shard in a call to the control store, or in a save of intents.
+	tickPrice      = time.Microsecond      // For the timers of one copy. A member's take twice that, and a primary's four times.
+	receiptPrice   = time.Microsecond      // To index one.
+	requestPrice   = 280 * time.Nanosecond // To sieve its id.
+	recordPrice    = 5 * time.Microsecond  // For each shard in a call to the control store, or in a save of intents.
 	longestStumble = 40 * time.Millisecond
 )
 

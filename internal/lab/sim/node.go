@@ -65,7 +65,7 @@ func (n *node) start() {
 func (n *node) run(boot shard.BootID, own clock) {
 	c := n.cluster
 	c.logf("%s starts as boot %d", n.ID, boot)
-	p := &process{node: n, cluster: c, oldIndexed: map[shard.ID]int{}, clock: own, startedAt: c.now}
+	p := &process{node: n, cluster: c, oldIndexed: map[shard.ID]int{}, oldSieved: map[shard.ID]int{}, clock: own, startedAt: c.now}
 	p.published, p.fences = make([]published, len(c.truths)), make([]fence, len(c.truths))
 	n.process, n.dark = p, false
 	p.core = core.New(core.Options{

@@ -47,6 +47,7 @@ type process struct {
 	workers
 	paidFor    wire.Tally
 	touched    []shard.ID       // In this step.
+	oldSieved  map[shard.ID]int // Like the next.
 	oldIndexed map[shard.ID]int // Of the cluster's oldReceipts.
 
 	holds   []logHold

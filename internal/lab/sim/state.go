@@ -51,7 +51,7 @@ const (
 )
 
 func (s diskState) ReceiptsAfter(id shard.ID, last shard.Receipt, visit func(shard.Receipt)) (bool, error) {
-	if p := s.node.process; last.Position == 0 && p.visitOldReceipts(id, visit) {
+	if p := s.node.process; last.Position == 0 && last.Time == 0 && p.visitOldReceipts(id, visit) {
 		return true, nil
 	}
 	rest := slices.DeleteFunc(s.states[id].receipts(), func(r shard.Receipt) bool { return r.Position <= last.Position })
@@ -150,4 +150,35 @@ func (p *process) Fetch(id shard.ID, from shard.NodeID, atLeast shard.Position) 
 			report(installed)
 		})
 	})
+}
+
+func (s diskState) RequestsAfter(id shard.ID, last *shard.Receipt, before shard.LogTime, visit func(shard.RequestID)) (bool, error) {
+	if s.node.process.sieveOldReceipts(id, last, visit) {
+		return true, nil
+	}
+	rest := slices.DeleteFunc(s.states[id].receipts(), func(r shard.Receipt) bool { return r.Position <= last.Position || r.Time >= before })
+	page := receiptPage
+	if s.node.machine != nil {
+		page = realReceiptPage
+	}
+	s.node.charge(requestPrice, min(len(rest), page))
+	for _, receipt := range rest[:min(len(rest), page)] {
+		visit(receipt.Request)
+		last.Position, last.Time = receipt.Position, receipt.Time
+	}
+	return len(rest) > page, nil
+}
+
+// sieveOldReceipts also pays for those of the last five seconds, which are indexed. It moves last past them all.
+func (p *process) sieveOldReceipts(id shard.ID, last *shard.Receipt, visit func(shard.RequestID)) bool {
+	count := min(p.cluster.oldReceipts-p.oldSieved[id], realReceiptPage)
+	if count <= 0 {
+		return false
+	}
+	indexed := count * 5000 / int(shard.RequestMemory)
+	p.node.charge(requestPrice, count-indexed)
+	p.node.charge(receiptPrice, indexed)
+	visit(shard.NameRequest([]byte("old")))
+	p.oldSieved[id], last.Time = p.oldSieved[id]+count, 1
+	return true
 }

@@ -70,6 +70,8 @@ type State interface {
 	// reports whether more may follow. The pages hold those of the applied entries that
 	// have a request id and are within shard.RequestMemory of the last entry's time.
 	ReceiptsAfter(id shard.ID, last shard.Receipt, visit func(shard.Receipt)) (more bool, err error)
+	// RequestsAfter does the same for the ids alone, of those before a time, and moves last along.
+	RequestsAfter(id shard.ID, last *shard.Receipt, before shard.LogTime, visit func(shard.RequestID)) (more bool, err error)
 	// Expired returns the Key and Type of up to limit rows at Applied that expire at or before now. It is
 	// nearly free when there are none. It waits for no disk, so some may come only in a later call.
 	Expired(id shard.ID, now shard.WallTime, limit int) ([]shard.Row, error)

@@ -28,13 +28,17 @@ func BenchmarkIndexOfAShard(b *testing.B) {
 	if err := errors.Join(store.Apply(0, entries), store.Flush()); err != nil {
 		b.Fatal(err)
 	}
-	for b.Loop() {
-		var l loading
-		for more := true; more; {
-			if more, err = l.readPage(store, 0); err != nil {
-				b.Fatal(err)
+	for name, sieveBefore := range map[string]shard.LogTime{"whole": 0, "first": shard.RequestMemory - exactSpan, "sieve": shard.RequestMemory} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				l := loading{sieving: sieveBefore != 0, sieveBefore: sieveBefore}
+				for more := true; more; {
+					if more, err = l.readPage(store, 0); err != nil {
+						b.Fatal(err)
+					}
+				}
 			}
-		}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*writes), "ns/id")
+		})
 	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*writes), "ns/id")
 }

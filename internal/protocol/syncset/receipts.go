@@ -26,6 +26,8 @@ const (
 type receipts struct {
 	buckets []bucket
 	addedAt shard.Instant
+	// older has the ids that the buckets lack, until the whole index takes this one's place. See index.go.
+	older sieve
 	// dataUntil is the last time at which the shard must remember a receipt that holds data, or zero. See lapse.go.
 	dataUntil shard.LogTime
 }
@@ -116,7 +118,7 @@ func (r *receipts) age(now shard.Instant) (bytes int) {
 	for _, b := range r.buckets {
 		bytes += b.runs.bytes() + cap(b.records) + len(b.watches)*openWatchBytes
 	}
-	return bytes
+	return bytes + r.older.bytes()
 }
 
 // find returns a request's position and outcome, or the zero Receipt.

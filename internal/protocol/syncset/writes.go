@@ -153,6 +153,8 @@ func (s *Set) admit(w *shard.Write) *wire.Refusal {
 		return wire.RefuseEveryWrite("shard %d commits nothing: %s", id, p.problem())
 	case p.receipts == nil:
 		return wire.RefuseEveryWrite("the new primary of shard %d is still reading the ids of recent writes", id)
+	case s.awaitsIndex(w):
+		return wire.Refuse(wire.Unavailable, "the new primary of shard %d is still reading the ids of older writes, and this may repeat one", id)
 	case p.renewing() || p.lockedAgainst(w):
 		return wire.Refuse(wire.Unavailable, "shard %d takes no writes until `cascade restore` has finished; if that was interrupted, run it with --resume", id)
 	case p.lacksLevel(w):

@@ -214,6 +214,9 @@ func (m *machine) checkAll(t *rapid.T) {
 		if fmt.Sprint(got) != fmt.Sprint(want) {
 			t.Fatalf("receipts:\n got %v\nwant %v", got, want)
 		}
+		if len(want) > 0 {
+			checkRequestsBefore(t, m.store, id, want[len(want)/2].Time, want)
+		}
 	}
 }
 

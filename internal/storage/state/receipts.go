@@ -13,6 +13,9 @@ const receiptChunkBytes = 16 << 10
 // receiptPage is how many receipts end a page, at the end of their chunk.
 const receiptPage = 4 << 10
 
+// requestPageBytes of chunks end a page of ids alone.
+const requestPageBytes = 16 * receiptChunkBytes
+
 // bytesPerReceipt of an outcome count as one more receipt.
 const bytesPerReceipt = 256
 
@@ -79,6 +82,45 @@ func (s *Store) Receipts(id shard.ID) (receipts []shard.Receipt, err error) {
 // ReceiptsAfter visits a page of those Receipts that come after last, and reports
 // whether more may follow. An outcome lasts only for its visit.
 func (s *Store) ReceiptsAfter(id shard.ID, last shard.Receipt, visit func(shard.Receipt)) (more bool, err error) {
+	room := receiptPage
+	err = s.walkReceipts(id, last, func(packed []byte, oldest shard.LogTime) (bool, error) {
+		err := unpackReceipts(packed, func(r shard.Receipt) {
+			if r.Time >= oldest && r.Position > last.Position { // A frozen table may be on disk too.
+				last.Position, room = r.Position, room-1-len(r.Outcome)/bytesPerReceipt
+				visit(r)
+			}
+		})
+		return room > 0, err
+	})
+	return room <= 0, err
+}
+
+// RequestsAfter is ReceiptsAfter for a caller that needs only the ids of those before a time, which is much
+// quicker. It moves last's position and time along, and may visit a few that have grown too old.
+func (s *Store) RequestsAfter(id shard.ID, last *shard.Receipt, before shard.LogTime, visit func(shard.RequestID)) (more bool, err error) {
+	room := requestPageBytes
+	err = s.walkReceipts(id, *last, func(packed []byte, _ shard.LogTime) (bool, error) {
+		r, from := reader{rest: packed}, last.Position
+		for len(r.rest) > 0 {
+			request, position, time, _ := r.take(uint64(len(last.Request))), shard.Position(r.number()), shard.LogTime(r.number()), r.bytes()
+			if r.failed || time >= before {
+				return false, r.err("receipt")
+			}
+			if position > last.Position {
+				last.Position, last.Time = position, time
+				visit(shard.RequestID(request))
+			}
+		}
+		if last.Position > from {
+			room -= len(packed)
+		}
+		return room > 0, nil
+	})
+	return room <= 0, err
+}
+
+// walkReceipts visits the chunks that may have receipts after last, until that returns false or fails.
+func (s *Store) walkReceipts(id shard.ID, last shard.Receipt, visit func(packed []byte, oldest shard.LogTime) (bool, error)) error {
 	sh := s.shard(id)
 	sh.mu.RLock()
 	oldest := max(oldestReceipt(sh.time), last.Time)
@@ -91,24 +133,18 @@ func (s *Store) ReceiptsAfter(id shard.ID, last shard.Receipt, visit func(shard.
 	it, err := s.disk.readSpan(sh.pinned, appendReceiptKey(nil, id, oldest, 0), appendSection(nil, id, receiptSection+1))
 	sh.mu.RUnlock()
 	if err != nil {
-		return false, err
+		return err
 	}
-	room := receiptPage
-	take := func(r shard.Receipt) {
-		if r.Time >= oldest && r.Position > last.Position { // A frozen table may be on disk too.
-			last.Position, room = r.Position, room-1-len(r.Outcome)/bytesPerReceipt
-			visit(r)
-		}
+	wanted := true
+	for ok := it.first(); ok && err == nil && wanted; ok = it.next() {
+		wanted, err = visit(it.value(), oldest)
 	}
-	for ok := it.first(); ok && err == nil && room > 0; ok = it.next() {
-		err = unpackReceipts(it.value(), take)
-	}
-	for i := 0; i < len(chunks) && err == nil && room > 0; i++ {
+	for i := 0; i < len(chunks) && err == nil && wanted; i++ {
 		if chunks[i].lastPosition > last.Position {
-			err = unpackReceipts(chunks[i].packed, take)
+			wanted, err = visit(chunks[i].packed, oldest)
 		}
 	}
-	return room <= 0, it.finish(err)
+	return it.finish(err)
 }
 
 // withoutOldData cuts the receipts before a time from a chunk, if any of them holds data.
