@@ -26,7 +26,7 @@ type arrears struct {
 	mu        sync.Mutex
 	busy      bool
 	shard     shard.ID    // Of all those commands, or anyShard.
-	awaits    wire.Micros // The latest succession that it waits for itself, or zero.
+	awaits    wire.Micros // The highest rank of a succession that it waits for itself, or zero.
 	creditors []*creditor
 }
 
@@ -48,7 +48,7 @@ func (a *arrears) release(done func(*creditor) bool) {
 	})
 }
 
-// setAwaited keeps waits from being circular: a succession waits only for earlier ones.
+// setAwaited keeps waits from being circular: a succession waits only for those of lower rank.
 func (a *arrears) setAwaited(since wire.Micros) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -88,13 +88,21 @@ func (c *conn) payArrears() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if slices.ContainsFunc(a.creditors, func(k *creditor) bool { return k.end == endless }) {
-		s.gather(arrearsLook, afterGap.bytes)
+		s.gatherArrived()
 	}
 	a.busy, a.shard = s.cursor() < s.received, anyShard
 	a.release(func(k *creditor) bool {
 		k.end = min(k.end, s.received)
 		return s.cursor() >= k.end
 	})
+}
+
+// gatherArrived takes in what the socket holds now. On a busy machine, a look can run out before its first read.
+func (s *stream) gatherArrived() {
+	end := s.received + offset(link.Unread(s.socket))
+	for looks := 0; s.gather(arrearsLook, afterGap.bytes) && s.received < end && link.Unread(s.socket) > 0 && looks < maxArrearsLooks; {
+		looks++
+	}
 }
 
 // claimArrears returns the end of the connection's present commands, or nil if none can be for the shard.
@@ -162,7 +170,7 @@ func (c *conn) followFormerOwners(w *window) {
 		if c.followed == nil {
 			c.followed = map[shard.ID]time.Time{}
 		}
-		c.followed[j.shard], latest = succession.Since, max(latest, sinceOf(succession))
+		c.followed[j.shard], latest = succession.Since, max(latest, rankOf(succession))
 		for _, former := range succession.Formers {
 			asks = append(asks, func() { c.server.awaitHandOver(j.shard, succession, former) })
 		}
@@ -180,7 +188,7 @@ func (c *conn) followFormerOwners(w *window) {
 	c.await(asking.Wait)
 }
 
-func sinceOf(s *slots.Succession) wire.Micros { return wire.Micros(s.Since.UnixMicro()) }
+func rankOf(s *slots.Succession) wire.Micros { return wire.Micros(s.Rank.UnixMicro()) }
 
 // awaitHandOver passes over a former owner that is silent, as its clients do. What it runs once they have hung up yields to later writes.
 func (s *Server) awaitHandOver(id shard.ID, succession *slots.Succession, former shard.NodeID) {
@@ -189,7 +197,7 @@ func (s *Server) awaitHandOver(id shard.ID, succession *slots.Succession, former
 		owners.Forget(id, succession, former)
 		return
 	}
-	req := wire.Request{Verb: wire.HandOver, Shard: id, Since: sinceOf(succession)}
+	req := wire.Request{Verb: wire.HandOver, Shard: id, Since: rankOf(succession)}
 	end := s.opts.Router.Do(s.ctx, &req, route.Plan{Node: former, Timeout: s.maxHandOverTime() + quietTime})
 	if end.Err == nil && end.Response.Count == 0 && !owners.MapsMayBeOld(succession) {
 		owners.Forget(id, succession, former)

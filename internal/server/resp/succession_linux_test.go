@@ -169,3 +169,15 @@ func TestNoFormerOwnerIsAskedThatMayBeOfAnOlderRelease(t *testing.T) {
 		t.Error("it was asked")
 	}
 }
+
+func TestAStallDoesNotOutrankADrain(t *testing.T) {
+	p := newOwnerPair(t, shard.Level4)
+	gained, own := shard.Of([]byte(p.keyOf("n0")), testShards), shard.Of([]byte(p.keyOf("n1")), testShards)
+	owners := p.servers["n1"].opts.Owners
+	owners.Succession(own, 0) // So that n0 stays its stand-in.
+	p.drain("n0")
+	stalledAt := clock.Now()
+	if !owners.Succession(gained, stalledAt).Rank.After(owners.Succession(own, stalledAt).Rank) {
+		t.Error("the drain would give way")
+	}
+}

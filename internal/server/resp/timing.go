@@ -195,7 +195,8 @@ const (
 // For succession.go.
 const (
 	// arrearsLook is how long a connection reads ahead, to learn where the input that has come ends.
-	arrearsLook = time.Millisecond
+	arrearsLook     = time.Millisecond
+	maxArrearsLooks = 100 // A broken socket may keep its input.
 )
 
 // For timeofday.go.

@@ -14,7 +14,9 @@ import (
 // Succession names the nodes to which clients may have sent a shard's commands, before their maps named the present owner.
 // It is never changed in place.
 type Succession struct {
-	Since   time.Time
+	Since time.Time
+	// Rank orders successions that wait for each other. The higher one does not give way.
+	Rank    time.Time
 	Formers []shard.NodeID
 	backAt  shard.Instant // It covers the stand-ins up to then.
 	until   shard.Instant // Maps may be old up to then, even if no former owner has seen a sign of it.
@@ -47,7 +49,7 @@ func (m *Map) Follow(old, next *placement.Layout) {
 			formers = append(formers, last.Formers...)
 		}
 		formers = slices.DeleteFunc(formers, func(n shard.NodeID) bool { return n == is || n == "" })
-		s.of[id].Store(&Succession{Since: time.Now(), Formers: formers, until: now.Add(MapLife)})
+		s.of[id].Store(&Succession{Since: time.Now(), Rank: time.Now(), Formers: formers, until: now.Add(MapLife)})
 		s.changedAt.Store(int64(now))
 	}
 }
@@ -86,9 +88,13 @@ func (m *Map) succeedStandIns(id shard.ID, t *table, backAt shard.Instant) *Succ
 	all := &m.successions
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	next := &Succession{Since: time.Now(), Formers: slices.Clone(t.standIns[id]), backAt: backAt}
+	// Most stalls change no map, so a recent change of the layout ranks above them.
+	next := &Succession{Since: time.Now(), Rank: time.Now().Add(-MapLife), Formers: slices.Clone(t.standIns[id]), backAt: backAt}
 	if last := all.of[id].Load(); last != nil {
 		next.Formers, next.until = append(next.Formers, last.Formers...), last.until
+		if last.Rank.After(next.Rank) {
+			next.Rank = last.Rank
+		}
 	}
 	slices.Sort(next.Formers)
 	next.Formers = slices.DeleteFunc(slices.Compact(next.Formers), func(n shard.NodeID) bool { return n == m.opts.Self })
