@@ -18,6 +18,6 @@ Status: fixed.
 
 **Fix.** Two disks commit a start entry only if no write lies between it and the last known commit. The predecessor's answer counts only if its last commit is from epochs in which the successor saw it lead without a break. Nobody else can then have committed what follows.
 
-**Cost.** [Reads stop](inherited-write-stops-reads-on-two-hosts.md) if the primary dies with a write under way and only two hosts are left. A takeover that has lacked a third disk for 3 s takes one more round trip.
+**Cost.** [Reads of those keys stop](inherited-write-stops-reads-on-two-hosts.md) if the primary dies with a write under way and only two hosts are left. A takeover that has lacked a third disk for 3 s takes one more round trip.
 
 **Tests.** `TestP2NoReadShowsAWriteThatItsWriterIsRefused`, `TestS12ASuccessorWithNoThirdDiskDropsOnlyWhatNeverCommitted`, `TestS12AConfirmedWriteOutlastsTurnsWithNoThirdDisk` and `TestRandomOnTwoHosts`.

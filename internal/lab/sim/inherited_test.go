@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -35,9 +34,16 @@ func TestP2NoReadShowsAWriteThatItsWriterIsRefused(t *testing.T) {
 }
 
 func TestTwoHostsServeTheKeysThatAnInheritedWriteLeavesAlone(t *testing.T) {
-	bug := knownbug.Always(t, "inherited-write-stops-reads-on-two-hosts", `the result is "STALE"`)
-	tell(t, inheritedOnTwoDisks)
-	playSeeds(bug, inheritedOnTwoDisks+"get b other 0s => old")
+	tell(t, inheritedOnTwoDisks+`
+		get b other 0s        => old
+		advance 20s
+		get b other           => old
+		restart b c
+		advance 12s
+		get primary other 0s  => old
+		get primary k         => STALE
+		settle
+	`)
 }
 
 // The two members take turns, since each might do better with the third host.
@@ -86,6 +92,23 @@ func TestRandomOnTwoHosts(t *testing.T) {
 				c.byID["c"].kill()
 			})
 			c.after(faultTime, func() { c.byID["f1"].setSpace(wire.Ample) })
+			return c.newClient(c.nodes[0].Region)
+		})
+	})
+}
+
+// TestRandomStandstills kills a follower, and then the primary with a write under way.
+func TestRandomStandstills(t *testing.T) {
+	runRandom(t, func(seed Seed, trace io.Writer) (Summary, error) {
+		return randomOn(shape{nodes: 4, shards: 2, syncSets: 1}, seed, trace, func(c *cluster) *client {
+			c.advance(warmUp)
+			c.byID["f1"].kill()
+			c.await(5*time.Second, 100*time.Microsecond, func() bool {
+				s := c.byID["b"].status(0)
+				return s.Last != s.Committed
+			})
+			c.byID["a"].kill()
+			c.advance(4 * time.Second)
 			return c.newClient(c.nodes[0].Region)
 		})
 	})

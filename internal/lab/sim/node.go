@@ -67,6 +67,7 @@ func (n *node) run(boot shard.BootID, own clock) {
 	c.logf("%s starts as boot %d", n.ID, boot)
 	p := &process{node: n, cluster: c, oldIndexed: map[shard.ID]int{}, oldSieved: map[shard.ID]int{}, clock: own, startedAt: c.now}
 	p.published, p.fences = make([]published, len(c.truths)), make([]fence, len(c.truths))
+	p.standstills = make(map[shard.ID]*replica.Standstill)
 	n.process, n.dark = p, false
 	p.core = core.New(core.Options{
 		SmallCohort: n.cluster.smallCohort(),

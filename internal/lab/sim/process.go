@@ -43,6 +43,8 @@ type process struct {
 	fences    []fence
 	waiting   []*read
 
+	standstills map[shard.ID]*replica.Standstill
+
 	takeovers
 	workers
 	paidFor    wire.Tally

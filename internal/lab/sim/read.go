@@ -19,8 +19,9 @@ const (
 type read struct {
 	freshness.Bound
 	shard         shard.ID
-	timeless      bool // Its client does not say when it sent it, as a Redis client does not.
-	alone         bool // Its node shares a machine with all others, which a real pause would stop too.
+	key           []byte // If set, the only one that it looks at.
+	timeless      bool   // Its client does not say when it sent it, as a Redis client does not.
+	alone         bool   // Its node shares a machine with all others, which a real pause would stop too.
 	lookoutLost   time.Duration
 	sent, arrived moment
 	answer        func(*image, freshness.Verdict) // The image is nil for a refusal.
@@ -73,6 +74,8 @@ func (p *process) serveReads() {
 		if verdict == freshness.Fresh {
 			im = p.node.disk.states[r.shard]
 			c.truths[r.shard].checkRead(p.node, r, im)
+		} else if p.spares(r) {
+			im = p.node.disk.states[r.shard]
 		} else if c.now.sub(r.arrived) < readWait {
 			return false
 		}

@@ -85,7 +85,7 @@ func (s *story) send(r *request, where []string) string {
 // session that has seen the last commit. With `redis` it does not say when it was sent.
 func (s *story) get(args []string) string {
 	answer := "pending"
-	r := &read{Bound: freshness.Bound{MaxAge: shard.MaxAge}, answer: func(im *image, verdict freshness.Verdict) {
+	r := &read{Bound: freshness.Bound{MaxAge: shard.MaxAge}, key: []byte(args[1]), answer: func(im *image, verdict freshness.Verdict) {
 		if im == nil {
 			answer = yesNo(verdict == freshness.Stale, wire.Stale.String(), wire.Behind.String())
 			return

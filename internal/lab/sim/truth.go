@@ -19,6 +19,7 @@ type truth struct {
 	logged   map[shard.RequestID]shard.Position // In head's history.
 	authors  map[shard.Point]shard.Member       // Who first wrote each entry.
 	fitness  map[*node]fitness
+	settled  map[shard.Position]shard.Point // By standstills.
 	holdings
 }
 
@@ -38,7 +39,7 @@ func newTruth(c *cluster, id shard.ID) *truth {
 	return &truth{
 		cluster: c, id: id, head: empty, eras: map[shard.Generation]*era{0: {images: []*image{empty}}},
 		logged: make(map[shard.RequestID]shard.Position), authors: make(map[shard.Point]shard.Member),
-		fitness: make(map[*node]fitness), holdings: newHoldings(c.layout.Holders(id)),
+		fitness: make(map[*node]fitness), settled: make(map[shard.Position]shard.Point), holdings: newHoldings(c.layout.Holders(id)),
 	}
 }
 
@@ -116,6 +117,7 @@ func (t *truth) committed(n *node, entries []shard.Entry) {
 		t.head = t.head.apply(e)
 		c.committedBytes += len(e.Bytes())
 		t.checkEntry(t.head)
+		t.checkSettled(e.Point)
 		era := t.eras[e.Position.Generation()]
 		era.images = append(era.images, t.head)
 	}

@@ -342,7 +342,9 @@ func (c *Core) Write(id shard.ID, w *shard.Write, reply syncset.Reply) {
 // Want reports that a read waits for a proof from at or later.
 func (c *Core) Want(id shard.ID, at shard.Instant) {
 	if u := c.woken(id); u != nil {
-		u.copy.Want(at)
+		if u.copy.Want(at); u.set.StandsStill() {
+			u.set.Round()
+		}
 	}
 }
 

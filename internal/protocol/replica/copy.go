@@ -30,6 +30,8 @@ type Copy struct {
 
 	shared *freshness.Proof // Set while it rests.
 
+	standstill *Standstill
+
 	need Need // Of the last snapshot.
 
 	changed  bool
@@ -102,6 +104,7 @@ func (c *Copy) Touch() {
 func (c *Copy) Publish() {
 	c.changed = false
 	c.host.Observer.Readable(c.ID, c.applied, c.Date())
+	c.publishStandstill()
 }
 
 // Prove takes a proof, with its time already on this node's clock.

@@ -42,6 +42,8 @@ type Observer interface {
 	// Readable publishes a copy's applied position and the date of its newest proof,
 	// which is zero if the copy must not be read.
 	Readable(id shard.ID, applied shard.Position, proven freshness.Date)
+	// StandsStill publishes what a copy may serve with no proof. It is nil once that has ended.
+	StandsStill(id shard.ID, s *Standstill)
 	// ShareDate returns a new date, which covers no copy yet.
 	ShareDate() SharedDate
 	Happened(e Event)

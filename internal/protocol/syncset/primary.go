@@ -27,6 +27,10 @@ type primary struct {
 	relief    relief
 	renewal   renewal
 	watermark watermark
+
+	standstill  *replica.Standstill // The last.
+	lockChanges bool                // An inherited write takes or frees the lock of a restore.
+
 	writes
 	roster
 }
@@ -343,7 +347,9 @@ func (p *primary) prove() {
 			at = min(at, o.round)
 		}
 	}
-	if at > p.copy.Date().Anchor && at > p.roundEnd && p.started() && !p.unsure() {
+	if !p.started() {
+		p.proveStandstill(at)
+	} else if at > p.copy.Date().Anchor && at > p.roundEnd && !p.unsure() {
 		p.excuseStall()
 		p.roundEnd = at
 		p.copy.Prove(freshness.ProofOfRound(at, p.copy.Committed()))

@@ -123,6 +123,7 @@ type disposal struct {
 
 func (d disposal) Withdraw(id shard.ID) {
 	d.reads.Readable(id, 0, freshness.Date{})
+	d.reads.StandsStill(id, nil)
 	d.reads.copyViews[id].held.Store(false)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/cluster/meter"
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -49,6 +50,9 @@ type copyView struct {
 	wanted  atomic.Int64               // When a read last asked for an early proof.
 	openIn  atomic.Uint64              // The last shard.Generation in which no restore was found to hold the shard.
 	lockKey atomic.Pointer[[]byte]     // Its shard.RestoreLock, which takes a search.
+
+	standstill atomic.Pointer[replica.Standstill]
+	stoodAt    atomic.Uint64 // The position of the last one. It may have let a read through, so no answer names a lower one.
 
 	changed bell
 	proved  bell // Rings only for a new proof, so that writes do not wake the reads that wait for one.
@@ -155,7 +159,8 @@ func (r *reads) fill(ctx context.Context, req *wire.Request, out *wire.Response,
 	if errors.Is(err, state.ErrTooLarge) {
 		out.Refusal = *wire.Refuse(wire.TooLarge, "the values pass %d bytes; ask for fewer keys", shard.MaxBatchBytes)
 	}
-	if err != nil || out.Position < req.After || r.copyViews[req.Shard].date().Anchor == 0 {
+	var shown bool
+	if out.Position, shown = r.copyViews[req.Shard].shown(req, out.Position); err != nil || !shown || out.Position < req.After {
 		return false
 	}
 	if r.mayBeRestoring(req, out.Position) {

@@ -90,7 +90,7 @@ func (c *client) startHandOver(req *wire.Request) {
 func (r *reads) anyFed() bool {
 	now := clock.Now()
 	for id := range r.copyViews {
-		if proven := r.copyViews[id].date().At; proven != 0 && now.Sub(proven) <= unfedAfter {
+		if proven := r.copyViews[id].heardAt(); proven != 0 && now.Sub(proven) <= unfedAfter {
 			return true
 		}
 	}

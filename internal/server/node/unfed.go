@@ -9,7 +9,7 @@ import (
 // unfed reports that the copy has served, and has now had no proof for too long to serve
 // any read. Waiting would hardly help, and costs more than a read does.
 func (view *copyView) unfed(now shard.Instant) bool {
-	proven := view.date().At
+	proven := view.heardAt()
 	return proven != 0 && now.Sub(proven) > shard.MaxAge
 }
 
@@ -58,7 +58,7 @@ func (n *node) recovering() bool {
 		if home.Group != own {
 			continue
 		}
-		if copies++; now.Sub(n.reads.copyViews[id].date().At) > shard.MaxAge {
+		if copies++; now.Sub(n.reads.copyViews[id].heardAt()) > shard.MaxAge {
 			lagging++
 		}
 	}

@@ -52,7 +52,7 @@ func (r *reads) advance(w *wait, hasRoom func(deadline shard.Instant) bool) (_ *
 	var refusal *wire.Refusal
 	var entries []shard.Entry
 	if !w.met {
-		refusal, until = r.meets(req.Shard, w.bound, &w.deadline)
+		refusal, until = r.admits(w)
 		if w.met = refusal == nil && until == nil; w.met {
 			w.deadline = w.began.Add(maxReadWait)
 		}
