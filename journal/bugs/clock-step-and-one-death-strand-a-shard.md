@@ -10,6 +10,9 @@ Status: open.
 
 **What was tried.** The doubt ended if two other hosts had timed the member since before its last proof, and showed no stop for 2 s. Such a failover then took 2.1 s.
 A second reader showed that this loses confirmed writes if the member and those hosts are resumed from snapshots together, as a whole cluster would be. It also let a member lead although another reported a longer log. A loss is worse than a wait, so it was undone.
-The control store's clock could be the witness. That was not tried.
+
+**The wait is forced.** In one run the primary dies, and the secondaries' wall clocks are set ahead. In another, all other machines and the store are saved at that moment, a write is confirmed, and the primary dies. The saved machines are resumed, and the secondaries' clocks are the first to be put right. Every machine that answers has the same state, clocks and messages in both, so the store's clock is no witness either. In the second run the primary is an intact member, so P1 forbids going on. `TestS19ASetClockMayBeTheOnlySignOfAResume` plays that run.
+
+Only a hypervisor's generation counter differs between the two. A machine that has one could ignore its wall clock, but that device has not been tried here.
 
 **Test.** `TestAShardOutlivesAStepOfItsClocksAsThePrimaryDies` is expected to fail.

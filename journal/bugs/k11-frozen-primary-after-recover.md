@@ -14,4 +14,6 @@ That would add a minute to each such outage and save no write, since it only tur
 
 The write had committed before the recovery, so it is among those that `recover` shows as lost. A write that starts later cannot be confirmed like this, since it needs new acknowledgements from members that are gone.
 
+A third reading checked this against `commit` and `answer` in the sync set. An answer needs an acknowledgement from every listed member, and nothing after it, so the argument holds.
+
 `TestAFrozenPrimaryConfirmsAWriteWhoseLossWasAccepted` shows it.

@@ -14,7 +14,15 @@ One thing is left to try. A member that restarts while the others keep their quo
 That would confine the second wait to restarts of a majority. It needs the member to ask the others before it starts Raft, and to cast no vote until it has caught up.
 Or, with Raft as it is, all members could show that they are still in the term of its last entry, which covers only a member that did not lead. Either would spare only two members that die before they have vouched, so neither was built.
 
-A second reader checked this argument. It proves that some wait is forced while a store may go back, but not these two. The first comes even if the store has never restarted, and is the price of a shorter wait after a restart. The second is forced only where most control members may have gone back, so the idea above remains untried.
+A second reader found that this proves some wait, but not these two. A third reading closes that gap for the cases that the tests play, since the other side of each is promised too.
+
+| The lone member would go on with | The nodes that are down | What those must be able to do |
+|---|---|---|
+| Two followers, in a group of eight | Two members and three followers | Go on after a restart of the store, as most of the nodes |
+| One follower, in a group of six | Two members and two followers | The same |
+| Every follower, after the whole store has restarted | Two members | Evict it before that restart, and on three hosts confirm writes |
+
+In the first two, the store has not restarted yet, but nobody knows that it will not. `TestS10TwoMembersGoOnWithMostNodesAfterARestartOfTheStore` plays their other side. What is not forced is the second wait after a restart of a minority of the store, and the idea above remains untried.
 
 A witness must save the intent, so one whose disk hangs counts as down. The tester of the protocol's fixes showed that with four hung disks of six. In the simulator `status` gives the same reason, and `TestP5OutlastsFourHungDisksOfSix` shows the wait.
 

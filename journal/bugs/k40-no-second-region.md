@@ -12,3 +12,5 @@ So the shard waits, and `status` says for what. `cascade one-region allow` ends 
 A second reader checked this argument, and found no gap in the first wait. The second is forced only while the store alone decides swaps. A lone member needs half of the witnesses (S10), so two members could fence it without the store, by a promise from enough witnesses to meet any such half. That would be a second protocol of agreement beside the store, and was not built.
 
 `TestP5HoldsWhenOneOfTwoRegionsIsLost` and `TestP5HoldsWhenAMemberIsLostWithoutTheStore` check those messages, and are expected to fail on the 10 s.
+
+A third reading agrees, and adds a price. Two members that fence the third confirm nothing on four hosts or more until a follower has joined. So that protocol would have to give out configs by itself, and the store could no longer be taken to hold the latest one in any failover.

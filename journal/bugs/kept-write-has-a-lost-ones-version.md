@@ -15,4 +15,6 @@ Status: open.
 
 The promoted copy has the same disk whether its last writes were confirmed or replaced, and all that knew is destroyed. So each rule is wrong in one of the two runs. The present one is wrong only if both writes had the same key and position.
 
+A second reader checked this against `Rebase`. A version is a position and nothing more, so the condition that the client sends is the same in both runs too. It must pass in one and fail in the other, so no rule is right in both.
+
 **Test.** `TestAKeptWriteNeverHasTheVersionOfALostOne` is expected to fail.

@@ -12,4 +12,6 @@ Status: open, and [beyond the fault model](../../docs/guarantees.md#what-goes-un
 
 **What is left.** With no such counter, or with an etcd of your own, the other nodes see just what they would if the two secondaries had died. Only a swap that waits for most of the shard's nodes would close it, and then two members could not go on alone, which P5 promises. [The journal of witnesses](../witnesses.md#a-store-that-does-not-say-that-it-went-back) has the options.
 
+**No rule closes it.** With a store that has not restarted, P5 has two members go on with one follower, and one member go on with half of the nodes. In a group of seven those two sets can share no node. Let the first set swap and confirm a write behind a cut, and then resume the store from before that. The second set and the store have the same state, clocks and messages as if the first had died and the store had paused for that long, so they swap too. Any fix makes one of the two failovers wait in runs where nothing went back.
+
 **Test.** `TestAStoreThatGoesBackUnnoticedGivesAnEpochOutTwice` shows it. It also requires that the same story does no harm when the restart is recorded.

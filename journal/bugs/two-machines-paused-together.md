@@ -23,6 +23,8 @@ By reading, a key that expired in such a pause can be shown too. [One machine's 
 
 Lives can be short as well, if the wall clocks of most hosts stay behind, since the vote is behind with them. [A tie](tied-clocks-shorten-lives.md) no longer shortens one.
 
+A second reader checked these arguments against the read rule in `freshness/rule.go` and the vote in `core/walltime.go`. Both use nothing but the clocks of the machines that take part, so the arguments hold for a joint pause and for wall clocks that are mostly behind. They do not cover a Go client that was paused first, which could find its own stop against a third host.
+
 A clock of the hypervisor's, such as `ptp_kvm`, would close the rest where there is one. It was not tried.
 
 `TestP4HoldsWhenTwoMachinesArePausedTogether` and `TestW3NeedsMostWallClocksToBeRight` show what is left, and fail if it ever stops showing. `TestAReadAfterALeapOfTheWallClockTrustsNoCount` covers the Go client's read.

@@ -125,6 +125,25 @@ func TestAShardOutlivesAStepOfItsClocksAsThePrimaryDies(t *testing.T) {
 		"within 10s writable=yes", "advance 10s \n start a \n within 10s writable=yes generation=0")
 }
 
+// To those that answer, this is clocksStepAsThePrimaryDies. No follower's clock and no store shows a difference.
+func TestS19ASetClockMayBeTheOnlySignOfAResume(t *testing.T) {
+	tell(t, `
+		cluster
+		advance 3s
+		backup b c f1 f2
+		put k=v                  => confirmed
+		crash a
+		rewind b c f1 f2
+		advance 20ms
+		wall b 3s
+		wall c 3s
+		during 15s epoch=1
+		start a
+		within 20s writable=yes generation=0
+		get primary k 0s         => v
+	`)
+}
+
 // Their clocks agree with each other, as they would after a resume of both.
 func TestS19TwoMembersThatWereAwayTogetherDoNotClearEachOther(t *testing.T) {
 	for name, story := range map[string]string{

@@ -322,3 +322,12 @@ func TestS10AKilledFollowerStillSpeaksForASilentMember(t *testing.T) {
 		within 3s writable=yes
 	`)
 }
+
+// These go on with just the nodes that are down where a lone member waits. So that one cannot go on too.
+func TestS10TwoMembersGoOnWithMostNodesAfterARestartOfTheStore(t *testing.T) {
+	for _, cut := range []string{"nodes=8 \n isolate c,f4,f5", "nodes=6 \n isolate c,f3"} {
+		t.Run(cut, func(t *testing.T) {
+			tell(t, "cluster "+cut+"\n restart-store \n within 10s epoch!=1 writable=yes")
+		})
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -167,6 +168,25 @@ func TestAnySubsetOfTheLastBatchIsATornTail(t *testing.T) {
 		o.open(fs, damageBudget).expect(got)
 		must(t, o.Close())
 	}
+}
+
+// A disk that lied about the last fsync loses that batch. Only a head that has reached the disk shows it.
+func TestSyncedWritesThatVanishAreNoticed(t *testing.T) {
+	bug, v := knownbug.Always(t, "k3-everything-goes-back", "no repair"), newVictim(t)
+	withoutLastBatch := func(files image) image {
+		files = files.clone()
+		for n := v.earlierEnd; n < v.end; n++ {
+			_, b := files.sector(n)
+			clear(b)
+		}
+		return files
+	}
+	v.survive(t, withoutLastBatch(v.closed))
+	o := newOwner(t).open(withoutLastBatch(v.unlit).mount(t), damageBudget)
+	if o.expect(v.earlierModel); len(o.repairs) == 0 {
+		bug.Error("the log lost a synced batch, and opened with no repair")
+	}
+	must(t, o.Close())
 }
 
 func TestALostCutDoesNotCommitWhatItReplaced(t *testing.T) {
