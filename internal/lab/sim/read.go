@@ -71,12 +71,13 @@ func (p *process) serveReads() {
 		}
 		verdict := r.Judge(at.applied, at.proven, p.now())
 		var im *image
-		if verdict == freshness.Fresh {
+		switch {
+		case verdict == freshness.Fresh:
 			im = p.node.disk.states[r.shard]
 			c.truths[r.shard].checkRead(p.node, r, im)
-		} else if p.spares(r) {
+		case p.spares(r):
 			im = p.node.disk.states[r.shard]
-		} else if c.now.sub(r.arrived) < readWait {
+		case c.now.sub(r.arrived) < readWait:
 			return false
 		}
 		c.after(localDelay, func() { r.answer(im, verdict) })

@@ -75,6 +75,9 @@ func (r *reads) Readable(id shard.ID, applied shard.Position, proven freshness.D
 	view.held.Store(true)
 	moved := view.applied.Swap(uint64(applied)) != uint64(applied)
 	proved := view.own.store(proven)
+	if proven == (freshness.Date{}) { // The copy may be replaced by one of another history.
+		view.stoodAt.Store(0)
+	}
 	if view.shared.Store(nil); proved {
 		view.proved.ring()
 	}

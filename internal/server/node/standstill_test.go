@@ -37,3 +37,19 @@ func TestAStandstillServesOnlyWhatItsWritesLeaveAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEndedStandstillBarsLowerPositionsUntilTheCopyIsReplaced(t *testing.T) {
+	n, fresh := nodeWithSet(t, []byte("set")), provenAt(clock.Now().Add(time.Hour))
+	read := func() wire.Code {
+		return n.reads.Read(t.Context(), &wire.Request{Verb: wire.Get, Keys: [][]byte{[]byte("k")}}, clock.Now()).Code
+	}
+	n.reads.StandsStill(0, &replica.Standstill{Through: shard.Point{Position: 3}})
+	n.reads.StandsStill(0, nil)
+	if n.reads.Readable(0, 1, fresh); read() != wire.Stale {
+		t.Error("a read named a position below the standstill's")
+	}
+	n.reads.Readable(0, 0, provenAt(0))
+	if n.reads.Readable(0, 1, fresh); read() != wire.OK {
+		t.Error("the new copy is not read")
+	}
+}
