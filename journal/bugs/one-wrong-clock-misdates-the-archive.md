@@ -11,6 +11,6 @@ Status: fixed.
 **Fix.** From feature level 4 the archiver and `restore --tag` ask with `AgreedTime`, which a node answers only if another host has confirmed its time. Meanwhile the last answer runs on.
 A vote among the nodes' told times would not do, since each passes on the latest that it has heard.
 
-**Cost.** An archiver does not start, or finish a base, while no two hosts have agreed on the time since they started.
+**Cost.** An archiver waits to start, or to finish a base, while no two hosts have agreed on the time since they started.
 
 **Test.** `TestOneNodesWrongClockDatesNothing`.

@@ -89,18 +89,28 @@ type base struct {
 	Until shard.WallTime `json:"until_ms,omitempty"`
 }
 
+func (b base) isEmpty() bool { return b.Until != 0 && b.Until < b.From }
+
 // catalog has the bases of each of a group's shards, oldest first.
 type catalog map[shard.ID][]base
 
 // expire drops the bases that only the moments before horizon need, and reports whether there were any.
 func (c catalog) expire(horizon shard.WallTime) (changed bool) {
 	for id, bases := range c {
-		for len(bases) > 1 && bases[1].From <= horizon {
+		for len(bases) > 1 && bases[1].From <= horizon && !bases[1].isEmpty() {
 			bases, changed = bases[1:], true
 		}
 		c[id] = bases
 	}
 	return changed
+}
+
+// dropEmpty drops a shard's bases that cover no moment. The last one stays, or a restore would take an earlier one's end for the archive's.
+func (c catalog) dropEmpty(id shard.ID) {
+	if bases := c[id]; len(bases) > 1 {
+		last := bases[len(bases)-1]
+		c[id] = append(slices.DeleteFunc(bases[:len(bases)-1], base.isEmpty), last)
+	}
 }
 
 // oldestSegment returns the first that these shards need. Every file of theirs, and any that is being written, has at least that number.

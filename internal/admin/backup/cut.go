@@ -185,7 +185,7 @@ type coverage struct {
 }
 
 func (c *coverage) narrow(bases []base, through shard.WallTime) {
-	c.from, c.until = max(c.from, bases[0].From), min(c.until, through)
+	c.from, c.until = max(c.from, bases[0].From), min(c.until, cmp.Or(bases[len(bases)-1].Until, through))
 	for i, b := range bases[1:] {
 		if b.Log != bases[i].Log || bases[i].Until != 0 && bases[i].Until+1 < b.From {
 			c.gaps = append(c.gaps, span{bases[i].Until, b.From})

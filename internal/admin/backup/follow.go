@@ -38,6 +38,8 @@ type Archiver struct {
 	roots   []string // The files without which no other can be read.
 	unlock  func()
 	began   shard.WallTime
+	// timeFrom is the shard whose nodes are asked for the time.
+	timeFrom shard.ID
 
 	bases      *semaphore.Weighted // Those that are being taken.
 	complaints rate.Sometimes
@@ -83,7 +85,7 @@ func (a *Archiver) start(ctx context.Context, store depot.Store) (err error) {
 	} else if !fences {
 		fmt.Fprintf(a.progress, "%s lacks conditional writes and locks, so nothing there would stop an archiver of an earlier release\n", store)
 	}
-	if a.began, err = a.askTime(ctx, 0); err != nil {
+	if a.began, err = a.awaitTime(ctx); err != nil {
 		return err
 	}
 	for i, ids := range a.archive.Groups {
@@ -121,16 +123,25 @@ func (a *Archiver) Run(ctx context.Context) error {
 		return nil
 	})
 	tasks.Go(func() error {
-		for id := shard.ID(0); clock.Sleep(running, pollEvery) == nil; {
-			asking, cancel := context.WithTimeout(running, attemptLife)
-			if _, err := a.askTime(asking, id); err != nil { // The last answer holds meanwhile.
-				id = rand.N(shard.ID(a.shards))
-			}
-			cancel()
+		for clock.Sleep(running, pollEvery) == nil {
+			_, _ = a.awaitTime(running) // The last answer holds meanwhile.
 		}
 		return nil
 	})
 	return tasks.Wait()
+}
+
+// awaitTime asks the nodes of one shard after another, until one tells an agreed time.
+func (a *Archiver) awaitTime(ctx context.Context) (shard.WallTime, error) {
+	for {
+		asking, cancel := context.WithTimeout(ctx, attemptLife)
+		now, err := a.askTime(asking, a.timeFrom)
+		if cancel(); err == nil || isDenial(err) || clock.Sleep(ctx, retryPause) != nil {
+			return now, err
+		}
+		a.complain(fmt.Errorf("ask for the time of day: %w", err))
+		a.timeFrom = rand.N(shard.ID(a.shards))
+	}
 }
 
 func (a *Archiver) complain(err error) {

@@ -221,6 +221,7 @@ func (w *groupWriter) addBase(b base, began shard.WallTime) {
 	}
 	end.Bytes = 0
 	w.next.Tails[b.Shard], w.next.Catalog[b.Shard], w.newCatalog = end, append(w.next.Catalog[b.Shard], b), true
+	w.next.Catalog.dropEmpty(b.Shard)
 }
 
 // endLog records a gap, and returns the moment after which it begins.
@@ -230,8 +231,10 @@ func (w *groupWriter) endLog(id shard.ID) shard.WallTime {
 	w.next.endLog(id)
 	w.shorten(id)
 	w.next.LastGap, w.newCatalog = w.now(), true
-	if bases := w.next.Catalog[id]; len(bases) > 0 {
-		return bases[len(bases)-1].Until
+	for _, b := range slices.Backward(w.next.Catalog[id]) {
+		if !b.isEmpty() {
+			return b.Until
+		}
 	}
 	return shard.WallTime(w.archive.Started.UnixMilli())
 }

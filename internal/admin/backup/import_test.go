@@ -57,3 +57,16 @@ func TestALineThatContinuesAStoredKeyOfAnotherTypeIsTheLastToBeRead(t *testing.T
 		t.Errorf("the import reports line %d as its last, want %d", done.Through, bad-1)
 	}
 }
+
+func TestAnImportGoesOnWithinACollectionThatALaterLineHasReplaced(t *testing.T) {
+	const text = `{"key":"k","type":"set","members":[{"name":"a"}]}
+{"key":"k","type":"set","continues":true,"members":[{"name":"b"}]}
+{"key":"k","value":"v"}
+`
+	c := oneShard(t)
+	for _, first := range []Line{1, 2} {
+		_, err := c.Import(t.Context(), strings.NewReader(text), first)
+		must(t, err)
+		exported(t, c).mustEqual(t, table{"k": {value: "v"}})
+	}
+}

@@ -148,19 +148,14 @@ func (w *groupWriter) noteLoss(b base, found loss) {
 // It reports that some moment is no longer covered. The caller holds w.mu.
 func (w *groupWriter) shorten(id shard.ID) (uncovers bool) {
 	bases, open := w.next.Catalog[id], w.lastBase(id)
-	var kept []base
 	for i, b := range bases {
 		found, lost := w.losses[b.File]
-		if !lost || open == &bases[i] || b.Until != 0 && b.Until <= found.until {
-			kept = append(kept, b)
-			continue
-		}
-		w.newCatalog, uncovers = true, uncovers || i+1 == len(bases) || found.until+1 < bases[i+1].From
-		if b.Until = found.until; b.Until >= b.From {
-			kept = append(kept, b)
+		if until := max(found.until, b.From-1); lost && open != &bases[i] && (b.Until == 0 || until < b.Until) {
+			bases[i].Until, w.newCatalog = until, true
+			uncovers = uncovers || i+1 == len(bases) || until+1 < bases[i+1].From
 		}
 	}
-	w.next.Catalog[id] = kept
+	w.next.Catalog.dropEmpty(id)
 	return uncovers
 }
 

@@ -133,3 +133,26 @@ func TestAnArchiverThatCannotReadTheArchiveTakesNothingOver(t *testing.T) {
 	wantError(t, err, "AccessDenied")
 	must(t, first.groups[0].claim.check(t.Context()))
 }
+
+func TestALostBaseLetsNoEarlierStretchPassForTheArchivesEnd(t *testing.T) {
+	c, dir := oneShard(t), t.TempDir()
+	a, err := c.Follow(t.Context(), depot.Folder(dir), FollowOptions{})
+	must(t, err)
+	defer a.unlock()
+	w := &tracker{groupWriter: a.groups[0]}
+	for log := range unbroken(2) {
+		must(t, w.takeBase(t.Context(), log+1))
+		put(t, c, fmt.Sprint(log))
+		quietMoment()
+		end, _ := w.tailOf(0)
+		must(t, errors.Join(w.catchUp(t.Context(), end, 0), w.upload(t.Context(), w.seal(t.Context()))))
+		if log == 1 {
+			must(t, errors.Join(os.Remove(filepath.Join(dir, w.lastBase(0).File)), w.findLosses(t.Context())))
+		}
+		w.endLog(0)
+	}
+	must(t, w.upload(t.Context(), w.seal(t.Context())))
+	if rows, err := archived(t.Context(), folder(dir)); !depot.IsLost(err) {
+		t.Errorf("the restore gave %v and %v, want the lost file named", rows, err)
+	}
+}

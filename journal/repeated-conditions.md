@@ -1,0 +1,20 @@
+# Repeating what was closed on a guess
+
+Several bugs had been closed for a cause that was only inferred, and some tests had been loosened after one failure. This page says which conditions were repeated, and which tests were made strict again.
+The runs had two to five processors of a machine whose load was two to four times its 32.
+
+| What had failed | Repeated | Result |
+|---|---|---|
+| [A slow secondary stayed](bugs/slow-secondary-stays.md), three times on a busy disk. | `slow-secondary`, nine new seeds | All passed. |
+| [A follower stayed full](bugs/follower-spends-last-room.md), in one run of nine. | `all-disks-full`, nine new seeds | All passed, which chance alone would give one time in three. |
+| [An export found its file locked](bugs/lock-outlives-its-run.md), once. | `TestMovingADataSet`, 12 times beside tests that start processes | All passed. |
+| A secure cluster [never became ready](final-check-of-releases.md), once. | 18 secure clusters, for six new seeds each of `faulty-move`, `homes` and `stalled-interior` | All started and passed. They were of today's build, and not of `3b92399`. |
+
+| Loosened test | Now |
+|---|---|
+| `TestReadsGoFarThenToMembersAndComeBack` counted from the read's start after a notice. | A notice has a time of its own, so the test again counts from when the far node was asked. |
+| `TestAClientPastAFullLineIsStillServed` had a paced line. | It is unpaced again. The pace had hidden [a real fault](bugs/line-overfills-the-lobby.md). |
+| `TestACrowdStaysWithItsForwardersWhileTheMembersAreStopped` skipped on a slow machine. | It repeats a run that cannot be judged, and fails after twenty. |
+| `TestScan` waited until an expired key was hidden. | It waits for the clocks' tolerance, and then asks once. |
+| Two stories of recruits got an even disk. | They stay. Two of the random disk's fsyncs alone could pass their limit. |
+| `TestMatchesModel` checks trims only of a large collection. | It stays. No read uses the elements that a small one's predecessor has left. |
