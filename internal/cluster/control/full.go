@@ -2,14 +2,14 @@ package control
 
 import (
 	"context"
-	"errors"
 	"os"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
-	"github.com/cascade-kv/cascade/internal/storage/volume"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
@@ -19,7 +19,12 @@ import (
 // wasFullVariable tells the program that it has been run anew for that reason.
 const wasFullVariable = "CASCADE_CONTROL_DISK_WAS_FULL"
 
-func noRoom(err error) bool { return volume.NoRoom(err) || errors.Is(err, syscall.EFBIG) }
+// noRoom goes by an error's text, which is all that etcd's database keeps of some.
+func noRoom(err error) bool {
+	return err != nil && slices.ContainsFunc([]error{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG}, func(cause error) bool {
+		return strings.Contains(err.Error(), cause.Error())
+	})
+}
 
 // startOver returns only if it fails. To the folder, it is a crash.
 func (m Member) startOver(cause error) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -18,6 +19,8 @@ import (
 func TestAMemberOutlastsAFullDisk(t *testing.T) {
 	t.Parallel()
 	const child = "CASCADE_TEST_MEMBER"
+	// The member runs this test anew when its disk is full, and the test's own set-up writes files.
+	eventually(t, func() error { return os.WriteFile(filepath.Join(t.TempDir(), "room"), []byte{0}, 0o600) })
 	m := newMember(t, placement.Spec{Nodes: 3, Shards: 1})
 	if given := strings.SplitN(os.Getenv(child), ",", 3); len(given) == 3 {
 		m.Listen, m.PeerListen, m.Dir = given[0], given[1], given[2]
@@ -25,6 +28,8 @@ func TestAMemberOutlastsAFullDisk(t *testing.T) {
 	}
 	cmd := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 	cmd.Env = append(os.Environ(), fmt.Sprintf("%s=%s,%s,%s", child, m.Listen, m.PeerListen, m.Dir), "TMPDIR="+t.TempDir())
+	var said strings.Builder
+	cmd.Stdout, cmd.Stderr = &said, &said
 	must(t, cmd.Start())
 	ended := make(chan struct{})
 	go func() { _ = cmd.Wait(); close(ended) }()
@@ -40,7 +45,7 @@ func TestAMemberOutlastsAFullDisk(t *testing.T) {
 	eventually(t, func() error {
 		select {
 		case <-ended:
-			t.Fatal("the member has exited")
+			t.Fatalf("the member has exited:\n%s", &said)
 		default:
 		}
 		return c.write(t.Context(), clientv3.OpPut("k", ""))
