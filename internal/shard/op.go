@@ -38,6 +38,8 @@ const (
 	IfExtends          // The op's expiry is later than the key's.
 	IfShortens         // It is sooner.
 	IfShortensExpiring // It is sooner, and the key has one.
+	// IfStillAbsent is Unchanged for a key that was absent at the position in Op.Version. It needs Level4.
+	IfStillAbsent
 )
 
 // Expiry says when the key of an OpPut or OpExpire expires.
@@ -66,6 +68,9 @@ type Op struct {
 
 // Needs returns the feature level from which the op may be sent.
 func (o *Op) Needs() Level {
+	if o.If == IfStillAbsent {
+		return Level4
+	}
 	if o.Kind > OpDeleteTag || o.If > IfExists {
 		return Level3
 	}

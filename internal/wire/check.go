@@ -92,7 +92,7 @@ func (r *Request) checkWrite(shards int) *Refusal {
 			if op.If != shard.Always || op.Expiry != shard.ExpiryNever {
 				return Refuse(Invalid, "a message takes no condition and no expiry")
 			}
-		case op.Kind < shard.OpPut || op.Kind > shard.OpTryIncrement || op.If > shard.IfShortensExpiring || op.Expiry > shard.ExpiryAt:
+		case op.Kind < shard.OpPut || op.Kind > shard.OpTryIncrement || op.If > shard.IfStillAbsent || op.Expiry > shard.ExpiryAt:
 			return Refuse(Invalid, "operation %d is of an unknown kind", i)
 		case op.Kind == shard.OpDeleteTag && (len(op.Key) == 0 || op.If != shard.Always):
 			return Refuse(Invalid, "deleting a tag needs a tag that is not empty, and takes no condition")

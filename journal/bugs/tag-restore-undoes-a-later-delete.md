@@ -8,9 +8,9 @@ Status: fixed.
 
 **Cause.** Its condition was only that the key be absent.
 
-**Fix.** Before each write that adds keys, it searches the tag's log since the list. For the moment between that and the write, it adds the check that `WATCH` uses, for as many keys as the write has room for.
+**Fix.** Before each write that adds keys, it searches the tag's log since the list. For the moment between that and the write, each such op has the condition that `WATCH` uses, from feature level 4. A separate check for each key was tried first, but a write of 1,000 keys has no room for those.
 That check alone would fail after any long prompt, since a primary remembers deletes only for a while.
 
 **Cost.** If the nodes have trimmed their logs since the list, the command must be run again.
 
-**Test.** `TestPuttingATagBackUndoesNoDeleteThatFollowedItsList`.
+**Test.** `TestPuttingATagBackUndoesNoDeleteThatFollowedItsList` and `TestADeleteAfterTheSearchOfATagsLogFailsTheWrite`.

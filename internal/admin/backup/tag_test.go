@@ -8,6 +8,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/admin/depot"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/protocol/collection"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -138,4 +139,17 @@ func TestPuttingATagBackUndoesNoDeleteThatFollowedItsList(t *testing.T) {
 	putAndDelete(func() {})
 	wantError(t, plan.Apply(t.Context()), "Nothing was changed")
 	exported(t, c).mustEqual(t, table{})
+}
+
+func TestADeleteAfterTheSearchOfATagsLogFailsTheWrite(t *testing.T) {
+	c, key := oneShard(t), []byte("{u}gone")
+	awaitThat(t, "the level is the newest", func() bool { level, _ := c.router.Level(t.Context(), route.Plan{}); return level >= shard.Level4 })
+	w := tagWriter{cluster: c, tag: []byte("u"), written: map[string]bool{}}
+	ops, _ := w.guarded([]tagStep{{ops: []shard.Op{{Kind: shard.OpPut, Key: key}}}})
+	must(t, w.guardAbsent(t.Context(), ops))
+	put(t, c, string(key))
+	must(t, c.write(t.Context(), shard.Op{Kind: shard.OpDelete, Key: key}))
+	if err := c.write(t.Context(), ops...); !conflicts(err) || len(ops) != 1 {
+		t.Errorf("%d ops ended with %v, want one and a conflict", len(ops), err)
+	}
 }

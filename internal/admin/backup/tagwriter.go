@@ -55,11 +55,10 @@ func (w *tagWriter) try(ctx context.Context, steps []tagStep) (fitted bool, _ er
 	if len(steps) > 1 && (len(ops) > shard.MaxBatchKeys || bytes > maxTagWriteBytes) {
 		return false, nil
 	}
-	checks, err := w.stillAbsent(ctx, steps)
-	if err != nil {
+	if err := w.guardAbsent(ctx, ops); err != nil {
 		return true, err
 	}
-	at, err := w.cluster.commit(ctx, append(checks[:max(0, min(len(checks), shard.MaxBatchKeys-len(ops)))], ops...))
+	at, err := w.cluster.commit(ctx, ops)
 	if err == nil {
 		w.writes, w.last = w.writes+1, at
 	}
@@ -77,22 +76,25 @@ func (w *tagWriter) write(ctx context.Context, steps []tagStep) error {
 	return w.write(ctx, steps[len(steps)/2:])
 }
 
-// stillAbsent fails if a key that some steps add has existed since the list. It returns checks for the time that follows.
-func (w *tagWriter) stillAbsent(ctx context.Context, steps []tagStep) (checks []shard.Op, _ error) {
-	steps = slices.DeleteFunc(slices.Clone(steps), func(step tagStep) bool { return step.continues || step.version != 0 })
-	if len(steps) == 0 {
-		return nil, nil
+// guardAbsent fails if a key that some ops add has existed since the list. It has their conditions cover the time that follows.
+func (w *tagWriter) guardAbsent(ctx context.Context, ops []shard.Op) error {
+	adds := func(op shard.Op) bool { return op.If == shard.IfVersion && op.Version == 0 }
+	if !slices.ContainsFunc(ops, adds) {
+		return nil
 	}
 	if err := w.searchLog(ctx); err != nil {
-		return nil, fmt.Errorf("read the tag's changes since the list: %w", err)
+		return fmt.Errorf("read the tag's changes since the list: %w", err)
 	}
-	for _, step := range steps {
-		if w.written[string(step.ops[0].Key)] {
-			return nil, wire.Refuse(wire.Conflict, "the key has existed")
+	for i, op := range ops {
+		switch {
+		case !adds(op):
+		case w.written[string(op.Key)]:
+			return wire.Refuse(wire.Conflict, "the key has existed")
+		case w.cluster.router.Layout().Level >= shard.Level4:
+			ops[i].If, ops[i].Version = shard.IfStillAbsent, w.searched
 		}
-		checks = append(checks, shard.Unchanged(step.ops[0].Key, 0, w.searched))
 	}
-	return checks, nil
+	return nil
 }
 
 func (w *tagWriter) searchLog(ctx context.Context) error {

@@ -188,6 +188,8 @@ func (e *evaluation) holds(op *shard.Op, row shard.Row) bool {
 	case shard.IfVersion:
 		watched := op.Kind == shard.OpCheck && op.Number != 0 // See shard.Unchanged.
 		return row.Version == op.Version && (!watched || !e.log.DeletedFrom(op.Key, shard.Position(op.Number)))
+	case shard.IfStillAbsent:
+		return !row.Exists() && !e.log.DeletedFrom(op.Key, op.Version+1)
 	case shard.IfExists:
 		return row.Exists()
 	case shard.Always:
