@@ -129,7 +129,7 @@ func (r *result) mayBeAnothers() bool {
 // writePooled is write for plain commands, which show no position.
 func (l *lane) writePooled(ctx context.Context, jobs []*job) result {
 	defer l.writers.Add(-1)
-	if l.writers.Add(1) > poolAbove && !l.late(jobs[0]) {
+	if l.writers.Add(1) > poolAbove && l.hasWholeTime(ctx, jobs[0]) {
 		if refusal := l.obstacle(ctx); refusal != nil {
 			return result{refusal: refusal}
 		}
@@ -145,6 +145,12 @@ func (l *lane) writePooled(ctx context.Context, jobs []*job) result {
 		}
 	}
 	return l.writeAlone(ctx, jobs)
+}
+
+// hasWholeTime reports that a write has used little of its time. A pooled entry has one deadline for all.
+func (l *lane) hasWholeTime(ctx context.Context, j *job) bool {
+	deadline, _ := ctx.Deadline()
+	return time.Until(deadline) > l.timeout-l.timeout/10 && !l.late(j)
 }
 
 func (l *lane) writeAlone(ctx context.Context, jobs []*job) result {

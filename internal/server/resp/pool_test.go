@@ -111,3 +111,20 @@ func TestAKeyThatTwoClocksDisputeFailsNoWriteThatItWasPooledWith(t *testing.T) {
 	}
 	playPooled(t, f, "SET {a}:1 v => +OK\nINCR {a}:disputed => -OVERLOADED ...\nINCR {a}:2 => :1")
 }
+
+// A pooled entry runs under the deadline of the write that opened it.
+func TestAWriteThatHasWaitedOpensNoPooledEntry(t *testing.T) {
+	t.Parallel()
+	s, addr := newFake().serve(t, Options{})
+	s.backend.writers.Add(poolAbove)
+	claims := &s.backend.claims
+	claims.count.Add(1)
+	claims.ends["a"] = make(chan struct{}) // The write gives way for as long as it can.
+	dial(t, addr).play("SET a 1 => +OK")
+	p := &s.backend.pools[shardOfA]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.usual != 0 {
+		t.Error("it went in a pooled entry")
+	}
+}
