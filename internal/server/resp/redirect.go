@@ -73,7 +73,10 @@ func (c *conn) dismiss(slot shard.Slot, write bool) bool {
 	if !exists && (!write || !c.dismissed) {
 		return false
 	}
-	c.dismissed = true
+	if !c.dismissed {
+		c.dismissed = true
+		go c.closeWhenBack(c.view.owners)
+	}
 	if c.settle(); !exists || write && c.troubles.fenced(c.commandAt) {
 		c.out.refusal(errCutOff) // Elsewhere it would pass the write that failed here.
 	} else {
@@ -91,6 +94,25 @@ func (c *conn) endDismissal() {
 	}
 	c.backAt = cmp.Or(c.backAt, clock.Now())
 	c.done = c.done || clock.Now().Sub(c.backAt) > dismissalGrace || c.stream.silent()
+}
+
+// closeWhenBack is endDismissal for a connection that sends no more, such as a subscriber's.
+func (c *conn) closeWhenBack(owners *slots.Map) {
+	s := c.server
+	for back := false; clock.Sleep(s.ctx, dismissalLook) == nil && s.has(c); {
+		if cutOff := owners.CutOff(); cutOff || !back {
+			back = !cutOff
+		} else {
+			c.kill()
+		}
+	}
+}
+
+func (s *Server) has(c *conn) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, open := s.conns[c]
+	return open
 }
 
 func (c *conn) moved(slot shard.Slot, to placement.Node) {

@@ -256,3 +256,13 @@ func TestABusyConnectionThatWasSentAwayIsClosedToo(t *testing.T) {
 	}
 	t.Error("the connection is still open")
 }
+
+func TestAnIdleConnectionThatWasSentAwayIsClosedToo(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, Options{Level: func() shard.Level { return shard.Level3 }})
+	r.cutOff(t, true)
+	c := dial(t, r.addr)
+	c.play("SSUBSCRIBE " + r.own + " => -MOVED ...")
+	r.cutOff(t, false)
+	c.expectClosed()
+}

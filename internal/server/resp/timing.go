@@ -156,6 +156,8 @@ const (
 	// aloneTime is how long nothing must follow a read, for it to count as alone.
 	aloneTime      = 5 * time.Millisecond
 	dismissalGrace = time.Second
+	// dismissalLook lies between two looks that must both find the node back, before it closes an idle connection.
+	dismissalLook = 2500 * time.Millisecond
 	// remindEvery spaces out the MOVEDs to this node itself, since a client may never renew its map.
 	remindEvery = time.Second
 )
