@@ -34,11 +34,28 @@ and applies the log's entries up to it to the rows that it has.
 | Option | Outcome |
 |---|---|
 | The primary reads the rows in that step | It would hold the engine for a wait for the disk, or for megabytes. Not built. |
-| Primaries hold the writes as a favour, and the reader still dates its rows | It needs no lease, and would serve different primaries too. But a read-only token could then stall writers for two round trips at a time. Not built. |
+| Primaries hold the writes as a favour, and the reader still dates its rows | It needs no lease, and would serve different primaries too. But a read-only token could then stall writers for two round trips at a time. [Tried](#why-writes-would-have-to-wait). |
 | **Positions from the primary, and rows from the log** | Chosen. |
 
 The reader gives a cut up if a rebuilt row has an earlier deadline than the one that it read, since R5 was checked only for that, or if the values have grown by over 64 KiB.
 The table below is from before the cut.
+
+## Why writes would have to wait
+
+Let `a` and `b` be in shards whose members are far apart, a round trip R. Beside each primary, a client raises its key without a pause, and a write takes d. Suppose that no write waits for the other side, and that a reader answers with some pair of values.
+Each value can be placed only between the start of its write and the end of the next, which is 2d. Now shift all that happens on one side in time, by making the link slower one way and quicker the other. No node can tell, since their clocks need not agree, so the reader gives the same answer.
+The shifts span R, and the two spans of 2d overlap for only 4d of them. So where R is over 4d, some run gets a pair that never existed. Keeping old versions changes nothing, since the reader may already know every version.
+A reader must therefore refuse, or make writes wait.
+
+A trial build did the second: from the second lost round, each primary held the writes to the read's keys for a second. It ran on eight nodes in two pairs of regions, with 20 ms within a pair and 150 ms between them, a home's key and one writer in each pair, and one run of 10 s for each cell.
+
+| Readers | Reads answered, as it is | Writes a second | Reads answered, with holds | Writes a second | Slowest write |
+|---|---|---|---|---|---|
+| 1 | 0 of 2 | 45 | 24 of 24 | 12 | 1.1 s |
+| 4 | 0 of 8 | 43 | 49 of 49 | 11 | 1.1 s |
+
+So holds work, and a release by the reader could shorten each to about R. But any read-only token could then slow any key's writes from d to R, which is the cost that homes exist to avoid, and the writer would have no remedy.
+The refused reader has two, and its error names them. The refusal stays.
 
 ## The price
 

@@ -7,7 +7,7 @@ So did one through a far gateway after `READWRITE`. The gateway's usual quick `M
 
 **Cause.** The read must show one moment, and can name one only if all its shards but one rest for a round trip. Only its own node's writers wait for it.
 
-**Why it is open.** The primaries would have to hold the keys' writes for a reader, or keep old versions. [Reading several shards at one moment](../one-moment.md) has the options.
+**Why it is open.** Any fix must make writes wait for a far reader or a far primary, and old versions do not help. [Reading several shards at one moment](../one-moment.md#why-writes-would-have-to-wait) has the proof, and a trial in which one reader took 70% of the keys' writes away.
 
 A wrong guess was that a far node could pass the read to one beside the primary. With two such writers in three regions, all 24 reads on the eight other nodes were refused, the six in the primary's own region too.
 A round waits for the far secondary wherever it starts, so it is never shorter than a commit.

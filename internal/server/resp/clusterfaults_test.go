@@ -79,11 +79,12 @@ func wantOutliving(t *testing.T, seed string, strike func()) {
 
 // silenceOwner pauses a follower that owns a shard. To its clients that is a machine without
 // power, which sends no answer and no reset.
-func silenceOwner(t *testing.T, cluster *devcluster.Cluster) {
+func silenceOwner(t *testing.T, cluster *devcluster.Cluster) *devcluster.Node {
 	owners, followers := dial(t, cluster.Nodes[0].RESP).do("CLUSTER NODES"), cluster.Nodes[3:]
 	victim := followers[slices.IndexFunc(followers, func(n *devcluster.Node) bool { return ownsSlots(owners, n.Addr) })]
 	victim.Pause()
 	t.Cleanup(victim.Kill)
+	return victim
 }
 
 func TestClusterClientsLeaveASilentOwner(t *testing.T) {
@@ -107,7 +108,7 @@ func TestAClusterClientThatOnlyWritesLeavesASilentOwner(t *testing.T) {
 	t.Cleanup(running.Wait)
 	running.Go(func() { s.runTool(t, "node", "busy.js", portOf(cluster.Nodes[0].RESP), s.name, "writes") })
 	s.wantWorking(t, "at first", 0)
-	silenceOwner(t, cluster)
+	victim := silenceOwner(t, cluster)
 	passes := func() int {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -117,4 +118,6 @@ func TestAClusterClientThatOnlyWritesLeavesASilentOwner(t *testing.T) {
 	if time.Sleep(10 * time.Second); passes() < before+2 {
 		bug.Error("the client has not written every key for 10 s")
 	}
+	victim.Kill() // As when TCP gives up.
+	s.wantWorking(t, "once its connection has ended", math.MaxInt)
 }

@@ -41,4 +41,7 @@ func TestAReadOfKeysThatOtherNodesKeepWritingIsAnswered(t *testing.T) {
 	if got := c.do("MGET a b"); got[0] == '-' {
 		bug.Errorf("MGET gave %s", got)
 	}
+	if got := c.do("MGET a {a}b"); got[0] == '-' {
+		t.Errorf("with a common tag, it gave %s", got)
+	}
 }
