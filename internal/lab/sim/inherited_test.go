@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -44,6 +45,12 @@ func TestTwoHostsServeTheKeysThatAnInheritedWriteLeavesAlone(t *testing.T) {
 		get primary k         => STALE
 		settle
 	`)
+}
+
+func TestBothOfTwoHostsServeTheKeysThatAnInheritedWriteLeavesAlone(t *testing.T) {
+	bug := knownbug.Always(t, "only-the-primary-serves-a-standstill", `the result is "STALE"`)
+	tell(t, inheritedOnTwoDisks)
+	playSeeds(bug, inheritedOnTwoDisks+"get c other 0s => old")
 }
 
 // The two members take turns, since each might do better with the third host.
