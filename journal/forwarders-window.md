@@ -113,8 +113,20 @@ In a trace, the log's writer waited 674 ms for its next segment to be prepared, 
 | That, and a quota for each client in place of a share, steered to rounds of 400 ms | 6,900, 2,300 | 1 | 72,000 |
 | The quota, and a client stays while the primary's machine has acknowledged its writes | 8,300, 4,900 | 0 | 0 |
 
-The builds ran in turn. The second row was kept because its cause was seen, although its gain is within the noise. The other three were committed and reverted. The last deserves more runs.
+The builds ran in turn. The second row was kept because its cause was seen, although its gain is within the noise. The other three were committed and reverted. The last has had [more runs](#more-runs-of-the-quota).
 
 The third row bounds the clients' share of the primary's time. I had guessed that their steps, each of which wakes the next, kept the log and the peers off Go's one processor. But commits stalled with the yield too.
 Repeats were not the cause either: one bad run had none, and under 3% of its writes came through secondaries.
 The takeover whose log I read said that the primary's disk or network was slow. So the target of 90% of the peak with no change of role is still missed.
+
+### More runs of the quota
+
+Those two commits were applied again, on the same rig, with folders in memory and a host whose load average was about 110. Each figure is one run.
+
+| Build | Answered each second, however late | `UNKNOWN`, in thousands |
+|---|---|---|
+| As chosen | 5,200, 13,300, 9,800, 2,900 | 419, 0, 0.5, 589 |
+| The quota, and a client stays | 5,900, 6,200, 8,300, 400, 6,100 | 0, 0, 17, 703, 333 |
+| A client stays, with no quota | 8,000, 6,100, 1,200, 10,300 | 139, 428, 695, 6 |
+
+No run had a takeover or an eviction. Every build collapsed in some runs, so neither change was kept. The quota's first three runs alone would have passed for a cure.

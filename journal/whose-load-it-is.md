@@ -26,7 +26,7 @@ Eight nodes in two regions took 8,000 writes/s from 50 clients, on four processo
 | After | The primary | After 7 s | After 9 s | 22,000, and none after that |
 | After | The primary and the far secondary | After 7 s | After 10 s | 19,000, and none after that |
 
-The times count from the start of the first spinning process.
+The times count from the start of the first spinning process. In a run of 95 s, the handover came after 4 s, and the plan did not return the shards in the 80 s that followed.
 
 ## What went wrong on the way
 

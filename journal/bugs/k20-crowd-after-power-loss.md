@@ -36,5 +36,9 @@ New writes now [go before the backlog](../after-an-outage.md). The test has pass
 Since nodes [take turns](../full-machines.md), the load was served again within 10 s in two runs of two on a quick host, and in none of five on a slower one. In the one of those that was traced, the first write came after 9 s.
 The nodes took over 3 s to start, and 3 s more to shake hands with each other and vouch for the store, before any client was let in. Fewer of their own handshakes before the first takeover is the next thing to try.
 
+In the simulator, most of the wait for writes was the index of request ids, and [a sieve](../index-after-a-restart.md#a-sieve-first) took that from 15 to 19 s down to 8 to 12.
+Before it, 24 real nodes on three processors, which were 80 to 90% busy, had a write gap of 7.6 s under 2,000 clients. Under 10,000 the sync set was whole 6.5 s after the power loss, and the load was not served again within 24 s.
+The clients' three processors were full all that time, as were the servers', so that run does not say which side was late.
+
 `TestCrowdIsServedAfterAPowerLoss` shows it, and is expected to fail. `TestACrowdKeepsItsPlacesWhileEveryNodeRecovers`, `TestARecoveringNodeLetsFewClientsIn`,
 `TestOnlyARegionsUsualForwarderOpensBundles`, `TestRetriesDoNotGrowWithTheShardsThatWait` and `TestAMeshShakesNoHandsBeforeItsNodeIsReady` cover what was done.

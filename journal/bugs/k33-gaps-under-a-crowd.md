@@ -17,4 +17,6 @@ The backlog then took until 14 to 18 s after the cut in three of those, and long
 Since nodes [take turns](../full-machines.md), writes are usually in time again 5 to 7 s after the cut. On a slow host the test still showed the bug in three runs of four. In two traced slow runs, the takeover came after 5.6 s,
 which is the whole [wait for a busy member](../busy-members.md), and the deaf secondary was evicted only after 9 to 10 s.
 
+Of six later runs, only one showed the bug. The host was so busy then that the whole test took twice as long as usual. That run was not traced, and no rule was changed for it.
+
 `TestCrowdIsServedWhileThePrimariesRegionIsDeaf` shows it, and is expected to fail.

@@ -13,4 +13,15 @@ The first still replaced a healthy primary once. The late failover is untouched,
 
 Since [the line](../the-line.md), roles have changed only in [floods that come straight to a starved primary](../forwarders-window.md#where-the-time-goes). One that comes through forwarders is [cut to what is answered in time](../forwarders-window.md). One that comes straight to the primary is shed too, but most of its answers can still take seconds.
 
-`TestP5HoldsAmongMembersWhoseStepsTakeSeconds` shows the late failover under 47 seeds of 60, and is expected to fail.
+A shorter wait for a busy member was tried against the late failover. It does not cure that, and deposes members that are only busy together.
+
+| The longest wait | Seeds of 60 that miss the 10 s | Seeds of 10 that fail `TestMembersThatAreBusyTogetherAllStay` |
+|---|---|---|
+| 5 s, as it is | 46 | 0 |
+| 3 s | 28 | 10 |
+| 1 s | 34 | 10 |
+| None, since the primary is killed and its connections close | 5 | |
+
+So no wait meets the bound. A successor needs a step to propose, one to take over and one to commit, and three steps of 3.5 s are over 10 s.
+
+`TestP5HoldsAmongMembersWhoseStepsTakeSeconds` shows the late failover under 46 seeds of 60, and is expected to fail.

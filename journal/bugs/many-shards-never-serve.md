@@ -11,4 +11,6 @@ Status: open.
 **What is left.** Quiet copies now [rest](../shards-that-rest.md), and [large cohorts](../large-cohorts.md) share more of a failover. Four nodes on four processors start and fail over within the promised 10 s.
 But every shard still has its own claim and its own records in the control store, so a restart of all nodes takes longer than that. In `TestSlice`, 1,024 shards on 0.15 cores serve far later than one shard after a power loss, and 4,096 not within a minute. [One failover](../one-failover.md#where-the-targets-stand) has the figures.
 
-**Test.** `TestTheMostShardsThatTheFlagsAllowAreServed` is expected to fail. On four processors of their own, three nodes start within its 30 s, so it also kills the primary. Whether writes then resume within 10 s depends on the machine. `TestALongTickLeavesAsLongToOtherSteps` covers the ticks.
+With [a sieve before the index](../index-after-a-restart.md#a-sieve-first), the longest write gap of those 1,024 shards fell from 21 and 26 s to 14 and 16, under two seeds. One claim and one record for a cohort are still not built. Four real nodes with 16,384 shards, on four processors of a busy host, last took 4.7 s for a failover and 14.3 s for a restart.
+
+**Test.** `TestTheMostShardsThatTheFlagsAllowAreServed` is expected to fail. On four processors of their own, three nodes start within its 30 s, so it also kills the primary. Whether writes then resume within 10 s depends on the machine. They must within two minutes more. `TestALongTickLeavesAsLongToOtherSteps` covers the ticks.
