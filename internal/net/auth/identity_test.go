@@ -106,3 +106,17 @@ func TestAWithdrawnKeyCannotClaimALaterGeneration(t *testing.T) {
 		}
 	}
 }
+
+// A stock client of etcd shows the file as it is, and signs nothing with it.
+func TestTheStoresClientPortTakesANodesIdentityAsItIs(t *testing.T) {
+	master := authtest.Init(t)
+	member := authtest.Load(t, master.Server(auth.Control))
+	for _, role := range []auth.Role{auth.Node, auth.Gateway} {
+		shown := tls.ConnectionState{PeerCertificates: signedBy(t, master, role, "localhost")[1:]}
+		for _, port := range []auth.Role{auth.Node, auth.Control} {
+			if err := member.StoreTLS(port).VerifyConnection(shown); (err == nil) != (role == auth.Node && port == auth.Node) {
+				t.Errorf("the identity of a %s on the port for a %s: %v", role, port, err)
+			}
+		}
+	}
+}

@@ -150,7 +150,7 @@ func (c *Credentials) StoreTLS(from Role) *tls.Config {
 	config := c.AcceptTLS(true)
 	config.MinVersion, config.ClientAuth = tls.VersionTLS13, tls.RequireAnyClientCert
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if err := c.VerifyServer(state.PeerCertificates); err != nil || from == Node {
+		if err := c.current.Load().verify(state.PeerCertificates, time.Now()); err != nil || from == Node {
 			return err
 		}
 		return state.PeerCertificates[0].VerifyHostname(Control.ServerName())
