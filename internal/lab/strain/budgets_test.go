@@ -63,7 +63,7 @@ func (a *audience) read(bytes int) {
 // wantRepliesWithinMemory waits until every reply has begun.
 func (a *audience) wantRepliesWithinMemory() {
 	a.read(1)
-	a.wantWithinMemory(a.t, a.node, 0)
+	a.wantWithinMemory(a.node)
 }
 
 func noise(bytes int) []byte {

@@ -19,7 +19,6 @@ import (
 
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -58,18 +57,18 @@ func (r *rig) wantServed(n *devcluster.Node, serve func() error) {
 	}
 	slices.Sort(took)
 	r.t.Logf("another client's median was %v, and its worst %v", took[len(took)/2], took[len(took)-1])
-	r.wantWithinMemory(r.t, n, 0)
+	r.wantWithinMemory(n)
 }
 
-// wantWithinMemory checks the most memory that a node has had, less an allowance.
-func (r *rig) wantWithinMemory(verdict testing.TB, n *devcluster.Node, allowed uint64) {
+// wantWithinMemory checks the most memory that a node has had.
+func (r *rig) wantWithinMemory(n *devcluster.Node) {
 	process, err := procfs.NewProc(n.PID())
 	r.must(err)
 	status, err := process.NewStatus()
 	r.must(err)
 	r.t.Logf("%s had at most %d MiB resident, %.2f times --memory", n.Name, status.VmHWM>>20, float64(status.VmHWM)/slowMemory)
-	if status.VmHWM > slowMemory*5/4+allowed {
-		verdict.Errorf("%s had %d MiB resident", n.Name, status.VmHWM>>20)
+	if status.VmHWM > slowMemory*5/4 {
+		r.t.Errorf("%s had %d MiB resident", n.Name, status.VmHWM>>20)
 	}
 }
 
@@ -137,8 +136,6 @@ func TestSlowGoClientsWithLargeValues(t *testing.T) {
 }
 
 func TestABurstOfLargePutsStaysWithinMemory(t *testing.T) {
-	const connectionBytes = 70 << 10 // What the manual says to allow for one in the middle of a frame.
-	overhead := knownbug.Sometimes(t, "k23-overhead-of-crowds", "MiB resident")
 	value := make([]byte, shard.MaxValueBytes)
 	_, _ = rand.Read(value)
 	r := start(t, devcluster.Options{Nodes: 4, Shards: 4, Memory: slowMemory})
@@ -162,7 +159,6 @@ func TestABurstOfLargePutsStaysWithinMemory(t *testing.T) {
 	puts.Wait()
 	t.Logf("%d puts were confirmed", taken.Load())
 	for _, n := range r.Nodes {
-		r.wantWithinMemory(t, n, burstClients*connectionBytes)
-		r.wantWithinMemory(overhead, n, 0)
+		r.wantWithinMemory(n)
 	}
 }

@@ -113,11 +113,16 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 		if !c.makeRoom(int(size)) {
 			return nil, io.EOF
 		}
+		if c.in == nil && c.heldIn.lacksPlaces() {
+			c.in = scraps.Get().(*scrap)[:0]
+		}
 		var err error
 		if c.in, err = c.socket.readMore(c.in); err != nil {
 			return nil, c.explain(err)
 		}
-		c.spareChunk()
+		if c.spareChunk(); cap(c.in) <= chunkBytes {
+			c.accountForInput(0)
+		}
 	}
 }
 
@@ -143,7 +148,10 @@ func (c *Conn) makeRoom(size int) bool {
 	case len(rest) == 0:
 		c.in = nil
 		release(old)
-	case len(old) == scrapBytes && cap(old) == scrapBytes:
+	case len(old) == scrapBytes && cap(old) == scrapBytes && (c.taken == 0 || c.heldIn.takePlace()):
+		if !c.heldIn.awaitPlace() {
+			return false
+		}
 		c.in = append(borrow(), rest...)
 		release(old)
 	case len(rest) == cap(old):
@@ -156,7 +164,7 @@ func (c *Conn) makeRoom(size int) bool {
 	case c.taken > 0:
 		c.in = old[:copy(old, rest)]
 	}
-	c.heldIn.note(cap(c.in), c.taken)
+	c.accountForInput(c.taken)
 	c.taken = 0
 	return true
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // progressBytes is how much a connection must move to count as no slower than a new one.
@@ -23,6 +24,9 @@ type Holdings struct {
 	limit int
 	roomy chan struct{} // Wakes one reader that waits to grow its frame. That one wakes the next.
 
+	places   chan struct{}             // For chunks: see places.go.
+	turnover atomic.Pointer[time.Time] // When the last free one was taken, or one came free again.
+
 	mu        sync.Mutex
 	total     int
 	lingering int
@@ -30,7 +34,11 @@ type Holdings struct {
 }
 
 // NewHoldings returns Holdings of at most limit bytes.
-func NewHoldings(limit int) *Holdings { return &Holdings{limit: limit, roomy: make(chan struct{}, 1)} }
+func NewHoldings(limit int) *Holdings {
+	all := &Holdings{limit: limit, roomy: make(chan struct{}, 1), places: make(chan struct{}, max(1, limit/placesShare/chunkBytes))}
+	all.turnover.Store(new(time.Now()))
+	return all
+}
 
 // Count counts a connection's bytes until its reader has called the result, and its backlog is gone.
 func (all *Holdings) Count(c *Conn) (served func()) {
@@ -44,7 +52,7 @@ func (all *Holdings) Count(c *Conn) (served func()) {
 	}
 	return func() {
 		c.in, c.taken = nil, 0 // A write that is under way keeps c alive.
-		c.heldIn.note(0, 0)
+		c.accountForInput(0)
 	}
 }
 
@@ -56,6 +64,7 @@ type holding struct {
 	all     *Holdings // Nil if there is no bound.
 	socket  io.Closer
 	counted bool
+	placed  bool
 	evicted atomic.Bool
 	ousted  chan struct{} // Closed at the eviction. Only a reader's holding has one, and only its bytes linger.
 

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/auth/authtest"
@@ -70,6 +71,59 @@ func TestNoFrameGrowsWhileEvictedOnesLinger(t *testing.T) {
 		before := arrived.Load()
 		if send(); arrived.Load() != before+1 || held.total != 0 || held.lingering != 0 {
 			t.Errorf("afterwards %d frames arrived, %d bytes are held, and %d linger", arrived.Load()-before, held.total, held.lingering)
+		}
+	})
+}
+
+// crowd has many clients send a frame that fits a chunk, less its last bytes. Each that arrives is served for a millisecond.
+func crowd(t *testing.T, held *Holdings, clients, withheld int) (open, served, peak *atomic.Int32) {
+	const frameBytes = chunkBytes / 2
+	frame := append(binary.BigEndian.AppendUint32(nil, frameBytes), make([]byte, frameBytes-withheld)...)
+	open, served, peak = new(atomic.Int32), new(atomic.Int32), new(atomic.Int32)
+	var inHand atomic.Int32
+	turn := make(chan struct{}, 1)
+	for range clients {
+		client, server := net.Pipe()
+		t.Cleanup(func() { client.Close() })
+		c := NewConn(server)
+		open.Add(1)
+		go serveCounted(held, c, func() {
+			defer open.Add(-1)
+			if _, err := c.ReadFrame(); err == nil {
+				inHand.Add(1)
+				turn <- struct{}{}
+				time.Sleep(time.Millisecond)
+				if peak.Store(max(peak.Load(), inHand.Add(-1)+1)); !c.Evicted() {
+					served.Add(1)
+				}
+				<-turn
+			}
+		})
+		go func() { _, _ = client.Write(frame) }()
+		synctest.Wait()
+	}
+	return open, served, peak
+}
+
+func TestACrowdsFramesWaitInTheirSockets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunks, clients = 16, 200
+		_, served, peak := crowd(t, NewHoldings(chunks*chunkBytes), clients, 0)
+		if time.Sleep(time.Second); served.Load() != clients || peak.Load() > chunks {
+			t.Errorf("%d of %d were served, with %d in memory at once", served.Load(), clients, peak.Load())
+		}
+	})
+}
+
+func TestAStalledCrowdIsBoundedAndHoldsNobodyUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunks = 16
+		held := NewHoldings(chunks * chunkBytes)
+		stalled, _, _ := crowd(t, held, 200, 1)
+		time.Sleep(time.Second)
+		_, served, _ := crowd(t, held, 1, 0)
+		if time.Sleep(2 * time.Millisecond); served.Load() != 1 || stalled.Load() > 2*chunks {
+			t.Errorf("%d prompt clients were served, and %d stalled ones are kept", served.Load(), stalled.Load())
 		}
 	})
 }

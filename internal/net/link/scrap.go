@@ -9,10 +9,12 @@ type scrap = [scrapBytes]byte
 
 var scraps = sync.Pool{New: func() any { return new(scrap) }}
 
-// spareChunk moves a little input out of its chunk. Every client of a node may be in the middle of a
-// frame, or wait with one for a step, and no budget counts their buffers.
+// spareChunk moves a little input out of its chunk, if that is of a small frame or the chunk has no place.
 func (c *Conn) spareChunk() {
-	if c.serve != nil && cap(c.in) == chunkBytes && len(c.in) >= lengthBytes && c.nextSize() < scrapBytes && len(c.in) < scrapBytes {
+	if cap(c.in) != chunkBytes || len(c.in) >= scrapBytes {
+		return
+	}
+	if c.serve != nil && len(c.in) >= lengthBytes && c.nextSize() < scrapBytes || !c.heldIn.takePlace() {
 		old, small := c.in, scraps.Get().(*scrap)
 		c.in = small[:copy(small[:], old)]
 		release(old)

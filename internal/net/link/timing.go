@@ -16,6 +16,13 @@ const (
 	closeLinger = time.Second
 )
 
+// For places.go.
+const (
+	// A frame waits for a place for at most maxPlaceWait, and only while one has come free within placesStuckAfter.
+	maxPlaceWait     = 3 * time.Second
+	placesStuckAfter = 500 * time.Millisecond
+)
+
 // For faults.go.
 const (
 	// faultPoll is how often held traffic looks whether its fault has ended.
