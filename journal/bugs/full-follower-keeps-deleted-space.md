@@ -1,6 +1,6 @@
-# A full follower can take the deletes and still not get their space back
+# A full follower took the deletes and still did not get their space back
 
-Status: open.
+Status: fixed.
 
 **Found by** the tester of [the fix for full followers](k25-full-follower-misses-deletes.md), of which it is what is left.
 
@@ -21,7 +21,7 @@ and to go on after it. Each run is the test's case, with 40 s to become fresh an
 None was kept. The first would pause a follower for good if another program took the room for the rewrite. Its disk would be full but not exhausted, so it would ask for no patch and keep its children.
 The others avoid that, and leave the bug. None counts a flush that Pebble takes in below level 0, which it does once the store has a second level. With the first, no follower whose data fitted went stale, in five runs.
 
-**What is fixed.** A flush now ends a file at a 256th of the disk, which on a disk of 16 GiB or more changes nothing by default. Reclaiming cuts at those ends too, takes the stretches with deletes first, and goes in order of key.
+**Fix.** A flush now ends a file at a 256th of the disk, which on a disk of 16 GiB or more changes nothing by default. Reclaiming cuts at those ends too, takes the stretches with deletes first, and goes in order of key.
 A store with 48 MiB in level 0 and 2 MiB of room gave nothing back in a minute before, and now does so in half a second, in 27 runs of 27.
 With the small files alone, one follower of three still stuck: reclaiming jumped about, and each file that it had rewritten in part took more room. In order of key, none of four did.
 
@@ -33,6 +33,6 @@ Those followers took most of the test's 40 s, since all shards tried a patch in 
 | A success ends the rests | 18, 15, 16 |
 | With the tries spread out too | 0.7, 1.1, 1.2, 1.8, 2.0, 3.3 |
 
-**What is left.** None of those runs stuck. But Pebble's own compactions can still [spend the room](reserve-spent-before-deletes.md) before the deletes come.
+None of those runs stuck. The last known way was that a rewrite [spent the room](reserve-spent-before-deletes.md) before the deletes came. With the reserve that covers it, none of 11 runs on three busy cores did.
 
-**Tests.** `TestUncompactedFlushesGiveTheirSpaceBack` shows the fix. `TestAFullFollowerOfManyShardsGivesItsSpaceBack` may still fail.
+**Tests.** `TestUncompactedFlushesGiveTheirSpaceBack` and `TestAFullFollowerOfManyShardsGivesItsSpaceBack`.

@@ -23,6 +23,6 @@ Since reclaiming [goes in order of key](full-follower-keeps-deleted-space.md) an
 **Fix.** The node's own rewrite spends the room just as Pebble's does, and that is sound if it can finish. So the reserve file also holds the size of the upper files that one cut goes through: one for each flush in level 0, and one for each level between.
 On three busy cores, the store by itself was stuck in 12 runs of 12 before, and in none of 12 after.
 
-**Cost.** The file is larger by the most that those files have taken since it was made. Each is at most a 256th of the disk, and there are usually four to eight. So a disk is full some hundreds of MiB sooner, or up to about 3% if it is small.
+**Cost.** The file is larger by the most that those files have taken since it was made. Each is at most a 256th of the disk, and there are usually four to eight. So a disk is full some hundreds of MiB sooner, or up to about 3% if it is small. With 180 MiB written at full speed, the file took 98 to 147 MiB, against 21 to 26.
 
 **Test.** `TestTheLastRoomIsKeptForDeletes`.

@@ -20,7 +20,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/folder"
@@ -134,7 +133,6 @@ func TestAFullFollowerGetsTheDeletesThatWouldFreeIt(t *testing.T) {
 
 func TestAFullFollowerOfManyShardsGivesItsSpaceBack(t *testing.T) {
 	const data, kept = 90, 5
-	bug := knownbug.Sometimes(t, "full-follower-keeps-deleted-space", "few keys are left")
 	s := startWithSmallDisks(t, devcluster.Options{Nodes: 4, Shards: 16, Faults: true}) // With more memory, level 0 grows larger.
 	node := s.lastFollower()
 	noError(t, node.SetFaults(fault.Rules{DiskBytes: 64 << 20}))
@@ -152,7 +150,7 @@ func TestAFullFollowerOfManyShardsGivesItsSpaceBack(t *testing.T) {
 		if status, problem := s.await(node, ""); !slices.ContainsFunc(status.Copies, stale) {
 			return
 		} else if time.Now().After(deadline) {
-			bug.Fatalf("few keys are left, but its disk is %+v, and %s", status.Disk, problem)
+			t.Fatalf("few keys are left, but its disk is %+v, and %s", status.Disk, problem)
 		}
 	}
 }
