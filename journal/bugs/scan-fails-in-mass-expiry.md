@@ -12,6 +12,7 @@ Status: open.
 With 900,000 keys on four cores it was answered after 12.2 s, against 14.7 s before, in one run each. The deletes themselves took most of that time. It costs one more read of up to a thousand rows for each such commit.
 
 **What is left.** The wait still grows with the number of due keys, and with today's entries it must. An answer is the state at a position, and may show no due key, so each of them has to be deleted at that position.
+The manual promises both that each expiry is a logged delete which feeds show, and that a read which meets a due key waits for that delete or gets `STALE`. So any answer costs one logged delete for each due key in its way, and only a weaker promise could bound the wait.
 
 | Option | Verdict |
 |---|---|

@@ -28,6 +28,9 @@ func TestHotShardWithAStarvedFollower(t *testing.T) {
 		}
 	})
 	report, err := bench.Run(t.Context(), r.Addr(), r.heatShard())
+	stop()
+	starving.Wait()
+	r.awaitFresh(r.Nodes...) // However the flood went, it leaves no copy behind for good.
 	if err != nil {
 		bug.Fatalf("the load did not end: %v", err)
 	}

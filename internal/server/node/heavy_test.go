@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/redis/go-redis/v9"
 
 	"github.com/cascade-kv/cascade"
@@ -63,8 +64,20 @@ func BenchmarkBesideHeavyCommands(b *testing.B) {
 			load.Wait()
 			neighbour.report(b, "neighbour")
 			b.ReportMetric(float64(len(heavy.all)), "heavy-done")
+			b.ReportMetric(float64(c.peakMemory()>>20), "peak-MiB")
 		})
 	}
+}
+
+// peakMemory returns the most that any node has had resident, or zero where the kernel does not tell.
+func (c *largeCluster) peakMemory() (bytes uint64) {
+	for _, n := range c.Cluster.Nodes {
+		if process, err := procfs.NewProc(n.PID()); err == nil {
+			status, _ := process.NewStatus()
+			bytes = max(bytes, status.VmHWM)
+		}
+	}
+	return bytes
 }
 
 // keyOutside returns a key of another shard.
