@@ -55,3 +55,6 @@ func detail[T any](c *codec, part **T) *T {
 	}
 	return *part
 }
+
+// ErrManyChannels refuses a Listen whose further channels a node has no room for.
+var ErrManyChannels = Refuse(Overloaded, "this node has no memory for more subscriptions")

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
@@ -23,6 +24,7 @@ type feed struct {
 	audiences map[shard.Channel][]listener
 	hashes    map[shard.ChannelHash]int      // How many of those channels have each.
 	changed   map[shard.ChannelHash]struct{} // Since the last request.
+	untaken   map[shard.ChannelHash]struct{} // Those that changed in the requests since the last answer.
 	id        wire.ListenerID
 	version   wire.InterestVersion
 
@@ -105,11 +107,13 @@ func (f *feed) run(ctx context.Context) {
 		interrupted := asked.Err() != nil
 		switch cancel(); {
 		case result.Err == nil:
-			whole, heardAt = false, time.Now()
+			whole, heardAt, f.untaken = false, time.Now(), nil
 			f.take(ctx, &result.Response)
 		case interrupted:
 		case result.Err.Code == wire.Conflict && !whole:
 			whole = true
+		case len(f.untaken) > 0 && strings.Contains(result.Err.Reason, wire.ErrManyChannels.Reason):
+			f.endUntaken(result.Err)
 		case lasting(result.Err.Code) || time.Since(heardAt) > Patience:
 			f.fail(result.Err)
 		default:
@@ -143,7 +147,8 @@ func (f *feed) request(whole bool, cancel context.CancelFunc) *wire.Request {
 		}
 	}
 	if f.version = in.Version; len(f.changed) > 0 {
-		f.changed = map[shard.ChannelHash]struct{}{}
+		maps.Copy(f.changed, f.untaken)
+		f.untaken, f.changed = f.changed, map[shard.ChannelHash]struct{}{}
 	}
 	f.wake()
 	return &wire.Request{Verb: wire.Listen, Shard: f.shard, After: f.after, MaxAge: shard.MaxAge, Interest: in}
@@ -165,11 +170,22 @@ func (f *feed) take(ctx context.Context, answer *wire.Response) {
 }
 
 // fail ends every subscription that might miss a message.
-func (f *feed) fail(why *route.Error) {
+func (f *feed) fail(why *route.Error) { f.end(why, func(shard.Channel) bool { return true }) }
+
+// endUntaken ends the subscriptions whose channels a node has no room for, so that the others get their messages.
+func (f *feed) endUntaken(why *route.Error) {
+	f.end(why, func(c shard.Channel) bool {
+		_, untaken := f.untaken[c.Hash()]
+		return untaken
+	})
+	f.untaken = nil
+}
+
+func (f *feed) end(why *route.Error, concerns func(shard.Channel) bool) {
 	f.hub.mu.Lock()
 	defer f.hub.mu.Unlock()
 	for c := range f.audiences {
-		for len(f.audiences[c]) > 0 {
+		for concerns(c) && len(f.audiences[c]) > 0 {
 			f.audiences[c][0].end(why)
 		}
 	}

@@ -167,3 +167,17 @@ func TestAMessageCountsUntilItsBorrowerHasSentIt(t *testing.T) {
 		}
 	})
 }
+
+func TestChannelsThatANodeHasNoRoomForStallNoOthers(t *testing.T) {
+	withSubscribers(t, func(t *testing.T, s *scriptedShard, first, second *recorder) {
+		s.answer(&wire.Response{Position: 10})
+		if bad := second.add("b"); bad != nil {
+			t.Fatal(bad)
+		}
+		synctest.Wait()
+		s.answer(&wire.Response{Refusal: *wire.ErrManyChannels})
+		if s.answer(refusal(wire.Conflict)); first.why != nil || second.why == nil || len(s.last.Interest.Add) != 1 {
+			t.Errorf("they ended with %v and %v, and the feed asked for %+v", first.why, second.why, s.last.Interest)
+		}
+	})
+}

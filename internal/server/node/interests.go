@@ -18,10 +18,7 @@ const (
 // interests returns the bytes for the channels of all listeners.
 func (m memory) interests() int { return int(m / 8) }
 
-var (
-	errOtherInterest = wire.Refuse(wire.Conflict, "this node does not have that version of the listener's channels")
-	errManyChannels  = wire.Refuse(wire.Overloaded, "this node has no memory for more subscriptions")
-)
+var errOtherInterest = wire.Refuse(wire.Conflict, "this node does not have that version of the listener's channels")
 
 // interests remembers which channels each listener wants. It is only a cache: a listener that is unknown sends them all again.
 type interests struct {
@@ -49,16 +46,19 @@ func (all *interests) take(id shard.ID, asked *wire.Interest, now shard.Instant)
 	defer all.mu.Unlock()
 	key := listenerOf{id, asked.Listener}
 	in, known := all.known[key]
+	growth := len(asked.Add) * channelBytes
 	if !known {
-		in = new(interest)
+		in, growth = new(interest), growth+interestBytes
+	} else if asked.Base == 0 {
+		growth -= len(in.channels) * channelBytes
 	}
 	switch in.usedAt = now; {
 	case known && in.version == asked.Version:
 		return in, nil
 	case in.version >= asked.Version, asked.Base != 0 && asked.Base != in.version:
 		return nil, errOtherInterest
-	case len(asked.Add)*channelBytes+interestBytes > all.room && (len(asked.Add) > 0 || !known):
-		return nil, errManyChannels
+	case growth > all.room:
+		return nil, wire.ErrManyChannels
 	case all.known == nil:
 		all.known = map[listenerOf]*interest{}
 		time.AfterFunc(interestLife, all.sweep)
