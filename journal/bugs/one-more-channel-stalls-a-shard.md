@@ -9,6 +9,6 @@ The node also gave a listener no credit for the channels that it had already, wh
 
 **Fix.** At that refusal, the feed ends only the subscriptions to channels that no node has taken yet. The node counts only what a listener gains.
 
-**Cost.** The others still wait for one request's timeout, since the router repeats a refused request until then.
+**Cost.** Such a subscription ends at once, with all its channels, even if the node would have had room a little later.
 
 **Tests.** `TestChannelsThatANodeHasNoRoomForStallNoOthers` and `TestAFullNodeTakesAListenersChannelsAgain`.
