@@ -30,3 +30,19 @@ A primary takes no sending time that lies in its own future, or one poor reading
 
 Only [the one for TLS](bugs/tls-half-close-is-refused.md) became needless. [A gateway's own order](gateway-hang-ups.md) has no grace, covers hang-ups that look like a half-close, and holds below level 4.
 The rules for writes that have yet to start decide whether a client still waits, which a postmark takes as given. Brief attempts also bound a late write to a key that nobody has written since.
+
+## Plain commands
+
+`redis-benchmark -t set,get,zadd -n 150000 -r 10000 -d 200` ran against `cascade dev --nodes 5` on a quiet machine of 32 cores. `c8817e44` and `8f5b2a79` took turns, three runs each.
+So the difference is that of every fix between them, and not of postmarks alone. The figures are thousands of requests a second.
+
+| | `c8817e44` | `8f5b2a79` |
+|---|---|---|
+| `SET` at a node | 20.8, 21.1, 20.2 | 20.3, 20.2, 19.2 |
+| `GET` at a node | 45.4, 46.5, 44.9 | 46.0, 46.1, 42.0 |
+| `ZADD` at a node | 19.0, 20.7, 19.1 | 18.9, 18.5, 17.6 |
+| `SET` at a gateway | 19.8, 19.7, 19.0 | 18.9, 19.7, 19.0 |
+| `GET` at a gateway | 35.2, 35.4, 34.8 | 35.1, 35.2, 33.6 |
+| `ZADD` at a gateway | 16.3, 17.5, 16.8 | 16.4, 15.6, 15.7 |
+
+The whole run took 4% more time and processor time, and every new run was slower than every old one.

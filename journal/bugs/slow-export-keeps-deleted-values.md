@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A backup or an export fails, and says why, if it needs longer than that for one shard: 112 hours by default. Snapshots for other nodes have no such limit, since a copy that can never be made would cost a disk.
 
-**Test.** `TestASlowReaderDoesNotKeepOldFiles`.
+**Test.** `TestASlowReaderDoesNotKeepOldFiles`. The first fix let the reader try every other node, for 30 passes and in silence. `TestAReadThatOutlastsTheTimeForErasureIsNotRepeated` shows that.

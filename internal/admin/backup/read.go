@@ -144,7 +144,7 @@ func blameSink(visit func(shard.Row) error) func(shard.Row) error {
 
 func isFinal(err error) bool {
 	_, ours := errors.AsType[sinkError](err)
-	return ours || isDenial(err)
+	return ours || isDenial(err) || errors.Is(err, transfer.ErrTooSlow)
 }
 
 // isDenial reports that the cluster does not accept the token.

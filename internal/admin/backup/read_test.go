@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"net"
 	"testing"
 	"time"
@@ -53,4 +54,23 @@ func TestABurstOfReadsWaitsForASlowShard(t *testing.T) {
 	time.Sleep(10 * delay)
 	read(burst, 1)
 	must(t, reads.Wait())
+}
+
+func TestAReadThatOutlastsTheTimeForErasureIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1})
+	for _, node := range cluster.Nodes {
+		node.Argv = append(node.Argv, "--erase-within", "10s")
+		must(t, node.Restart())
+	}
+	devclustertest.WaitReady(t, cluster)
+	c := connect(t, cluster, "")
+	for i := range 24 { // More than sockets hold.
+		value := make([]byte, shard.MaxValueBytes)
+		rand.Read(value)
+		must(t, c.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: []byte{byte(i)}, Value: value}))
+	}
+	slow := midway(c, shard.MaxValueBytes, func(shard.NodeID) { time.Sleep(7 * time.Second) })
+	_, err := slow.readShard(t.Context(), 0, visitor(func(item) error { return nil }))
+	wantError(t, err, "--erase-within")
 }

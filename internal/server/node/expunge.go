@@ -158,7 +158,7 @@ func (n *node) purgeInTurn(ctx context.Context) {
 			turnLog(&next, &next.Sealed)
 			insist(func() error { return n.state.Expunge(ctx) })
 			next.Shipped = time.Time{}
-			n.removeUncompared(last.Began)
+			n.removeUncompared(earliest(last.Began, next.Began.Add(-period))) // The clock may have been set back.
 		case passed(period/2, last.Began) && passed(period, last.HalfwayAt):
 			next.HalfwayAt = time.Now()
 			turnLog(&next, &next.HalfwaySealed)

@@ -142,3 +142,12 @@ func TestShippedFilesKeepTheirAgeUntilAPurge(t *testing.T) {
 		t.Error("they are overdue after a purge")
 	}
 }
+
+func TestAClockThatIsSetBackErasesNoFreshSavedLog(t *testing.T) {
+	n, ahead := nodeWithAnEntry(t), time.Now().Add(365*24*time.Hour)
+	succeed(t, n.folder.SavePurge(folder.Purge{Began: ahead}))
+	succeed(t, n.keep(0, replica.Uncompared))
+	if purgeUntil(t, n, func(p folder.Purge) bool { return p.Began.Before(ahead.Add(-time.Hour)) }); n.folder.Overwritten("uncompared-") != 1 {
+		t.Error("the file was removed")
+	}
+}

@@ -113,7 +113,7 @@ func (d *Donor) Serve(ctx context.Context, conn net.Conn, pace Pace) error {
 
 func refuse(s *stream, reason error) error {
 	code := refusedShard
-	for _, known := range [...]refusal{refusedBusy, refusedBehind} {
+	for _, known := range [...]refusal{refusedBusy, refusedBehind, refusedSlow} {
 		if errors.Is(reason, known.err()) {
 			code = known
 		}
@@ -180,7 +180,8 @@ func (d *Donor) give(ctx context.Context, s *stream, ses *session, cursor state.
 			}
 			err = errors.New("its copy is no longer fit to give")
 		} else if limit := d.opts.MaxAge; limit > 0 && time.Since(ses.began) > limit {
-			err = fmt.Errorf("it has been read for over %v, and --erase-within allows no more", limit.Round(time.Second))
+			err = fmt.Errorf("%w: it has been read for over %v, and --erase-within allows no more; raise that, or use a faster link", ErrTooSlow, limit.Round(time.Second))
+			return errors.Join(err, refuse(s, err))
 		}
 		if err != nil {
 			err = fmt.Errorf("%w: %w", ErrRefused, err)

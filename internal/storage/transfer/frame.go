@@ -21,9 +21,11 @@ import (
 
 // Errors that Fetch may wrap. After any of them, another donor may do better.
 var (
-	ErrBusy     = errors.New("the donor is sending too many snapshots")
-	ErrBehind   = errors.New("the donor has not reached the position")
-	ErrRefused  = errors.New("the donor cannot give that shard")
+	ErrBusy    = errors.New("the donor is sending too many snapshots")
+	ErrBehind  = errors.New("the donor has not reached the position")
+	ErrRefused = errors.New("the donor cannot give that shard")
+	// ErrTooSlow is an ErrRefused that any other donor would repeat.
+	ErrTooSlow  = fmt.Errorf("%w at this pace", ErrRefused)
 	ErrSilent   = errors.New("the other end went silent")
 	ErrBadFrame = errors.New("corrupt snapshot stream")
 )
@@ -76,6 +78,7 @@ const (
 	refusedShard refusal = iota
 	refusedBusy
 	refusedBehind
+	refusedSlow
 )
 
 func (r refusal) err() error {
@@ -84,6 +87,8 @@ func (r refusal) err() error {
 		return ErrBusy
 	case refusedBehind:
 		return ErrBehind
+	case refusedSlow:
+		return ErrTooSlow
 	}
 	return ErrRefused
 }
