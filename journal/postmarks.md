@@ -11,7 +11,8 @@ So the primary refuses a write that was overtaken, and the server repeats it if 
 | Compare with when the other write arrived | Not built. In a long queue before the primary, every write of a hot key would be refused though none had changed places. |
 | Compare with when the other write was sent | Chosen. It needs no lookup and no position, and routers already put deadlines on each node's clock. 0 of 24 keys went back. |
 
-The primary keeps the latest sending time for each key and tag in a table of 16,384 slots. A slot also keeps the latest time of whatever it has displaced, so forgetting can only cause a needless repeat.
+The primary keeps the latest sending time for each key and tag in two maps of 100,000, which take turns. It also keeps the latest time of whatever it has dropped, so forgetting can only cause a needless refusal.
+A fixed table of 16,384 slots came first. Its collisions were taken for harmless, and [were not](bugs/queued-writes-are-sent-thrice.md).
 The check comes before a write is held for the time of day, since held writes keep their order.
 
 It is a refusal, and not a failed condition. A repeat's failure is logged, and would take an id that the caller chose.

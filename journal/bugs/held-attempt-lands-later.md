@@ -10,7 +10,7 @@ Status: fixed, from feature level 4.
 
 **Fix.** Each Redis write has a [postmark](../postmarks.md). The primary refuses one that a later write of its keys has overtaken, and its server sends it anew only if the client still waits. No key of 24 then went back.
 
-**Cost.** About 20 bytes for each request, and a table of 384 KiB on a node that leads shards. A write takes another round trip if it is over 20 ms late and its key is written meanwhile, or if it has waited through a failover.
+**Cost.** About 20 bytes for each request, and a few megabytes on a node that leads shards. A write takes another round trip if it is over 20 ms late and its key is written meanwhile, or if it has waited through a failover.
 A hang-up that is lost, late or behind a full socket [still hides a client that has left](k19-pools-and-resends.md).
 
 **Tests.** `TestAWriteThatIsHeldOnItsWayDoesNotUndoALaterOne` has puts, deletes, tags, collections, series, transactions and shared entries, with and without TLS. `TestAnOvertakenWriteIsPostedAnewOnlyForAClientThatWaits` has the hot key.

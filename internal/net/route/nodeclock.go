@@ -27,11 +27,19 @@ func (s sample) latest(t shard.Instant) shard.Instant {
 	return s.read.Add(elapsed + freshness.Drift(elapsed))
 }
 
+func (s sample) trip() time.Duration { return s.answered.Sub(s.asked) }
+
+// arrival returns what the node's clock reads when something comes that was sent at t, if it is as quick as the question was.
+func (s sample) arrival(t shard.Instant) shard.Instant { return s.read.Add(t.Sub(s.asked)) }
+
 // nodeClock relates the clock of one connection's node to ours.
 type nodeClock struct {
 	best         sample // For deadlines: it puts the node's clock furthest on.
+	least        sample // For postmarks: it puts that clock least far on, so its question met no queue.
 	older, newer sample // For reads, whose proofs must be from after the sample in use.
-	lastRead     shard.Instant
+	// trip is the round trip with no queue. It is zero until the second sample, since one alone may have met a pause.
+	trip     time.Duration
+	lastRead shard.Instant
 	// steadySince is the first sample's time, or that of the last to show that our own
 	// clock had stopped. A deadline from before it cannot be translated (W4).
 	steadySince shard.Instant
@@ -42,7 +50,7 @@ type nodeClock struct {
 }
 
 func newNodeClock(s sample) nodeClock {
-	return nodeClock{best: s, older: s, newer: s, lastRead: s.read, steadySince: s.answered, askAt: s.answered.Add(sampleEvery)}
+	return nodeClock{best: s, least: s, older: s, newer: s, lastRead: s.read, steadySince: s.answered, askAt: s.answered.Add(sampleEvery)}
 }
 
 func (k *nodeClock) known() bool { return k.best.read != 0 }
@@ -64,6 +72,13 @@ func (k *nodeClock) observe(s sample) {
 	}
 	if old := k.best.earliest(now); old < s.earliest(now) || old > s.latest(now) {
 		k.best = s
+	}
+	if k.trip == 0 { // An emulated link delays only the answer to a greeting.
+		k.trip, k.least = 2*k.least.trip(), s
+	}
+	k.trip = min(k.trip, s.trip())
+	if k.least.latest(now) > s.latest(now) || k.least.arrival(now) < s.read {
+		k.least = s
 	}
 	k.askAt = now.Add(sampleEvery)
 }

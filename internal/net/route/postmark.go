@@ -23,9 +23,9 @@ func (r *Router) repost(c *call, now shard.Instant) {
 	} else {
 		c.grace = 2 * max(c.grace, now.Sub(c.sentAt))
 	}
+	c.last.Code = wire.Unavailable // To a caller, a conflict means that its condition failed.
 	mark := c.plan.Postmark(c.grace)
 	if mark.Yields <= c.postmark.Yields || !c.plan.Wanted() {
-		c.last.Code = wire.Unavailable
 		r.fail(c, c.last)
 		return
 	}
@@ -36,6 +36,6 @@ func (r *Router) repost(c *call, now shard.Instant) {
 // translate puts a postmark on the node's clock. Both times then lie about one way's trip later than they were.
 // It allows for no drift, since the bound on that would use up the grace between two readings.
 func (s *stamper) translate(mark shard.Postmark) shard.Postmark {
-	best := s.clock.best
-	return shard.Postmark{Sent: best.read.Add(mark.Sent.Sub(best.asked)), Yields: best.read.Add(mark.Yields.Sub(best.answered) + s.distance)}
+	best, trip := s.clock.best, max(s.distance, s.clock.trip)
+	return shard.Postmark{Sent: s.clock.least.arrival(mark.Sent), Yields: best.read.Add(mark.Yields.Sub(best.answered) + trip)}
 }

@@ -74,3 +74,59 @@ func TestAWriteDoesNotYieldToOneThatWasSentWithIt(t *testing.T) {
 		t.Errorf("by an old reading of a far clock, its grace is %v", mark.Yields.Sub(mark.Sent))
 	}
 }
+
+func TestAReadingThatWaitedInAQueueDatesNoPostmark(t *testing.T) {
+	for name, test := range map[string]struct{ queued, stopped time.Duration }{
+		"the question waited":        {queued: time.Second},
+		"our clock has stood still":  {stopped: 2 * firstGrace},
+		"the node's has stood still": {stopped: -time.Second},
+	} {
+		first := clock.Now()
+		quick := sample{first, first, first + 1}
+		k, asked := newNodeClock(quick), first.Add(sampleEvery)
+		k.observe(quick)
+		sent := asked.Add(test.queued)
+		k.observe(sample{asked, sent.Add(test.stopped), sent})
+		s := stamper{clock: &k}
+		if off := s.translate(shard.Postmark{Sent: sent}).Sent.Sub(sent.Add(test.stopped)); off != 0 {
+			t.Errorf("%s: the postmark is off by %v", name, off)
+		}
+	}
+}
+
+func TestAnOvertakenWriteThatIsGivenUpReportsNoConflict(t *testing.T) {
+	t.Parallel()
+	posts := 0
+	plan := Plan{Timeout: patient, AskAlways: true}
+	plan.Postmark = func(grace time.Duration) shard.Postmark {
+		posts++
+		return postmarkOfNow(grace)
+	}
+	asked := 0
+	plan.Wanted = func() bool { // The client leaves just as the write is posted anew.
+		if posts > 1 {
+			asked++
+		}
+		return asked < 2
+	}
+	if err := slowWayToAHotKey(t, shard.Level4, time.Minute).Do(t.Context(), put("k"), plan).Err; err == nil || err.Code == wire.Conflict {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestTwoReadingsTellHowFarANodeIs(t *testing.T) {
+	const trip = 200 * time.Millisecond
+	reading := func(asked shard.Instant) sample { return sample{asked, asked.Add(trip / 2), asked.Add(trip)} }
+	now := clock.Now()
+	k := newNodeClock(sample{now, now, now.Add(trip / 2)}) // As over an emulated link.
+	grace := func() time.Duration {
+		mark := (&stamper{clock: &k}).translate(shard.Postmark{Sent: now, Yields: now.Add(firstGrace)})
+		return mark.Yields.Sub(mark.Sent)
+	}
+	if grace() > 0 {
+		t.Errorf("one slow greeting gives a grace of %v", grace())
+	}
+	if k.observe(reading(now.Add(time.Second))); grace() != firstGrace {
+		t.Errorf("with no table of regions, the grace is %v", grace())
+	}
+}

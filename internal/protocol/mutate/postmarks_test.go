@@ -40,11 +40,14 @@ func TestWhatAPrimaryCannotKnowCountsAsALaterWrite(t *testing.T) {
 		t.Error("a write from before the takeover was admitted")
 	}
 	m.Admit(posted(shard.OpPut, "a", 20), 30, 0)
-	for i := range 16 * postmarkSlots {
+	for i := range 2 * keptScopes {
 		m.Admit(posted(shard.OpPut, fmt.Sprint(i), 0), 30, 0)
+		if i%1000 == 0 && m.Admit(posted(shard.OpPut, "a", 10), 30, 0) {
+			t.Fatalf("%d other keys have pushed the later write out", i)
+		}
 	}
-	if m.Admit(posted(shard.OpPut, "a", 10), 30, 0) {
-		t.Error("other keys have pushed the later write out")
+	if kept := len(m.older.sent) + len(m.newer.sent); m.forgotten == 0 || kept > 2*keptScopes {
+		t.Errorf("it keeps %d scopes", kept)
 	}
 }
 
@@ -52,5 +55,17 @@ func TestAPostmarkFromTheFutureBarsNobody(t *testing.T) {
 	var m Postmarks
 	if m.Admit(posted(shard.OpPut, "a", 1000), 10, 0); !m.Admit(posted(shard.OpPut, "a", 20), 30, 0) {
 		t.Error("the next write was refused")
+	}
+}
+
+func TestWritesOfOtherKeysBarNobody(t *testing.T) {
+	var m Postmarks
+	for i := range 30_000 {
+		m.Admit(posted(shard.OpPut, fmt.Sprint("other", i), 20), 30, 0)
+	}
+	for i := range 100 {
+		if !m.Admit(posted(shard.OpPut, fmt.Sprint("own", i), 10), 30, 0) {
+			t.Fatalf("write %d was refused", i)
+		}
 	}
 }
