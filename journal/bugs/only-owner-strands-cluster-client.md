@@ -1,24 +1,21 @@
 # redis-py cannot outlive its only owner
 
-Status: open for a region with one node, and for a redis-py that gives no name. Fixed otherwise.
+Status: open.
 
 **Found by** the review of the manual, which admitted it.
 
 **How it showed.** With one shard, or one node in the region, `CLUSTER SLOTS` named one node. redis-py replaces its first addresses by those in the map, so it failed for as long as that node was down.
 
-**Fix.** Where one node owns every slot, redis-py is given up to two more living nodes of the region. Three forms were built, and tried with redis-py 7.4 on five nodes with one shard, whose owner was killed.
+**Attempts.** Where one node owns every slot, redis-py was given up to two more living nodes of the region. Three forms were built, and tried with redis-py 7.4 on five nodes with one shard, whose owner was killed.
 
 | They appear as | Outcome |
 |---|---|
 | Replicas of the owner's range | A client that reads from replicas could pass its own write, so it had to be left out, and stayed stranded. The manual also promises that owners have no replicas. |
 | Replicas of an empty range | The asyncio client never revises a node's role. Once a former replica was the only master, every call raised `IndexError`. |
-| **Masters of empty ranges** | Chosen. The plain, RESP3, replica-reading and asyncio clients all went on. |
+| Masters of empty ranges | The plain, RESP3, replica-reading and asyncio clients all went on. But [a scan of a tag failed](spares-break-a-tag-scan.md) with no fault. |
 
-**What is left, and why.** redis-py keeps only the addresses in its map, so to outlive a region's only node it must be told of another region's. The manual promises that it is not.
+**A region of one node.** redis-py keeps only the addresses in its map, so to outlive a region's only node it must be told of another region's. The manual promises that it is not.
 The promise has a reason: a node cannot know its caller's region, so any refresh that asked the far node would move the client there for good.
 Version 4 gives no name, and unknown libraries may reject an empty range.
 
-**Cost.** Such a `CLUSTER SLOTS` probes the shard's other holders in the region, and waits up to 250 ms for them.
-redis-py sends a tag's `SCAN` to all masters unless it is given `target_nodes`. The manual asks for that, and a cluster of one shard now needs it too.
-
-**Tests.** `TestRedisPyIsToldOfMoreThanTheOnlyOwner`. `TestRedisPyIsToldOfASecondNodeInARegionOfOne` is expected to fail.
+**Tests.** `TestRedisPyIsToldOfMoreThanTheOnlyOwner` and `TestRedisPyIsToldOfASecondNodeInARegionOfOne` are expected to fail.

@@ -69,16 +69,8 @@ func (c *conn) cluster(a args) {
 }
 
 // clusterSlots names no replicas. A read would be no quicker there, and could pass the write before it.
-// redis-py forgets its first addresses, so it is given more as masters of empty ranges, which other libraries may reject.
 func (c *conn) clusterSlots(ranges []slots.Range) {
 	o := &c.out
-	if c.library == redisPy {
-		c.await(func() {
-			for i, node := range c.server.opts.Owners.Standbys(ranges) {
-				ranges = append(ranges, slots.Range{First: i + 1, Last: i, Owner: node})
-			}
-		})
-	}
 	o.array(len(ranges))
 	for _, r := range ranges {
 		host, port := endpoint(r.Owner)

@@ -56,9 +56,7 @@ type table struct {
 	heirs    []*neighbour
 	standIns map[shard.ID][]shard.NodeID // For its own shards, those that maps name while it is away.
 	contacts []shard.NodeID
-	// firstShard has the candidates for that shard, best first.
-	firstShard []placement.Node
-	wards      []*neighbour // The owners that this node could stand in for.
+	wards    []*neighbour // The owners that this node could stand in for.
 }
 
 // New returns a Map that probes other nodes until ctx ends.
@@ -92,9 +90,6 @@ func (m *Map) build(layout *placement.Layout) *table {
 		ranks: make([][]*neighbour, layout.Shards()), heirs: make([]*neighbour, layout.Shards()),
 	}
 	for id, nodes := range rank(layout, self.Region) {
-		if id == 0 {
-			t.firstShard = nodes
-		}
 		for _, node := range nodes {
 			if node.ID == self.ID {
 				break
@@ -245,32 +240,4 @@ func (m *Map) Ranges() (ranges []Range) {
 		ranges[len(ranges)-1].Last = firstSlot(id+1) - 1
 	}
 	return ranges
-}
-
-const maxStandbys = 2
-
-// Standbys returns a few other nodes of the region, if one owns all the ranges. A client that keeps only the
-// addresses in its map could otherwise ask nobody once that one is gone.
-func (m *Map) Standbys(ranges []Range) (nodes []placement.Node) {
-	if len(ranges) > 1 {
-		return nil
-	}
-	t := m.current()
-	ctx, cancel := context.WithTimeout(m.ctx, probeEvery)
-	defer cancel()
-	var others []*neighbour
-	m.mu.Lock()
-	for _, node := range apart(t.layout, ranges[0].Owner, t.firstShard) {
-		others = append(others, m.neighbour(node))
-	}
-	m.mu.Unlock()
-	for _, n := range others {
-		m.startProbe(n)
-	}
-	for _, n := range others {
-		if len(nodes) < maxStandbys && m.answers(ctx, n, probeEvery) {
-			nodes = append(nodes, n.Node)
-		}
-	}
-	return nodes
 }
