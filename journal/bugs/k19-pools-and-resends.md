@@ -14,7 +14,7 @@ Nor can nodes tell a pool by its address. Unrelated programs share one behind a 
 Likewise, a resent `INCR` is the same bytes on a new connection as a second `INCR` from a client that had got the first reply, and that one must count. So is a write that the network held
 until its client had given up, if the hang-up behind it is lost too. It then lands over later ones. The same goes for a hang-up that comes
 [later than the node looks for it](abandoned-writes-still-run.md).
-[Postmarks](../postmarks.md) stop an attempt that is under way, but for one that left within their grace before the client's next write.
+[Postmarks](../postmarks.md) stop an attempt that is under way, but for one that left [within their grace](write-within-the-grace-lands-later.md) before the client's next write.
 
 A second reader checked these arguments, and found no gap for the pool, the resent `INCR` or a lost hang-up. For a hang-up that has arrived behind much input, the limit is how far the node reads ahead, which is a choice. But what it then finds is a hang-up right behind the last command. `cat commands | nc` sends just that, and its writes are promised to run.
 

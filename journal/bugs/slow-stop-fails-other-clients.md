@@ -13,7 +13,6 @@ The same six stops then failed no request.
 
 A pipeline that went on 1 to 1.5 s into a stop was held for another 1.5 s of silence, by when no write could start. Writes now start for 3.5 s.
 
-**Cost.** Beside a client that has just written over 1,200 bytes, a stop still takes up to 1.5 s longer than in the last release. A standalone client with only that address is refused for that much longer, unless the successor starts without waiting for the exit.
-Serving newcomers meanwhile would never end under load, since each of them could need the same wait. Leaving them in the kernel's queue would keep a load balancer from trying another server.
+**Cost.** Beside a client that has just written over 1,200 bytes, a stop [still takes up to 1.5 s longer](large-write-prolongs-a-stop.md) than in the last release.
 
 **Tests.** `TestAnOwnerLeavesTheMapWhenItClosesItsPorts`, `TestAClosingServerCountsSilenceFromTheLastReply` and `TestAClosingServersOwnWaitsLeaveTimeToWrite`.

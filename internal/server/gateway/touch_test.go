@@ -13,6 +13,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -38,6 +39,22 @@ func (s surroundings) Do(_ context.Context, req *wire.Request, plan route.Plan) 
 	return route.Result{Node: "n0"}
 }
 
+// seemCutOff returns a gateway's verdict after a minute in them.
+func (s surroundings) seemCutOff(t *testing.T) (cutOff bool) {
+	synctest.Test(t, func(t *testing.T) {
+		layout := &placement.Layout{Homes: make([]placement.Home, 4)}
+		for i, region := range s.regions {
+			layout.Nodes = append(layout.Nodes, placement.Node{ID: shard.NodeID(fmt.Sprint("n", i)), Host: fmt.Sprint("h", i), Region: shard.Region(region)})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		watch := &touch{router: s, layout: func() *placement.Layout { return layout }, region: "a"}
+		watch.follow(ctx)
+		cutOff = watch.cutOff()
+	})
+	return cutOff
+}
+
 func TestAnOutageIsToldFromACut(t *testing.T) {
 	for name, s := range map[string]surroundings{
 		"with one node":                  {regions: "aaaa", cutOff: true},
@@ -48,18 +65,16 @@ func TestAnOutageIsToldFromACut(t *testing.T) {
 		"its region still serves one":    {regions: "aabc", readable: []shard.ID{2}},
 		"there is only one machine":      {regions: "a"},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			layout := &placement.Layout{Homes: make([]placement.Home, 4)}
-			for i, region := range s.regions {
-				layout.Nodes = append(layout.Nodes, placement.Node{ID: shard.NodeID(fmt.Sprint("n", i)), Host: fmt.Sprint("h", i), Region: shard.Region(region)})
-			}
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			watch := &touch{router: s, layout: func() *placement.Layout { return layout }, region: "a"}
-			if watch.follow(ctx); watch.cutOff() != s.cutOff {
-				t.Errorf("%s: it takes itself for cut off: %v", name, watch.cutOff())
-			}
-		})
+		if s.seemCutOff(t) != s.cutOff {
+			t.Errorf("%s: it takes itself for cut off: %v", name, !s.cutOff)
+		}
+	}
+}
+
+func TestAGatewayThatIsCutOffWithTwoMachinesOfTheOnlyRegionIsNotReady(t *testing.T) {
+	bug := knownbug.Always(t, "cut-off-gateway-stays-ready", "stays ready")
+	if !(surroundings{regions: "aaaaaaaa", heard: "n1"}).seemCutOff(t) {
+		bug.Error("it stays ready for a minute in which it can read no shard")
 	}
 }
 

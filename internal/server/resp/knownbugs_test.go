@@ -2,11 +2,13 @@ package resp
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -43,5 +45,35 @@ func TestAReadOfKeysThatOtherNodesKeepWritingIsAnswered(t *testing.T) {
 	}
 	if got := c.do("MGET a {a}b"); got[0] == '-' {
 		t.Errorf("with a common tag, it gave %s", got)
+	}
+}
+
+// A closing server takes no new client, and its successor starts only once it has ended.
+func TestAStopDoesNotWaitForAClientThatHasItsReply(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Always(t, "large-write-prolongs-a-stop", "refused clients until")
+	s, addr := newFake().serve(t, Options{})
+	began := time.Now()
+	dial(t, addr).play("SET a " + strings.Repeat("v", packetBytes) + " => +OK")
+	s.Close()
+	if took := time.Since(began); took > 2*longLastCallTime {
+		t.Errorf("the stop took %v", took)
+	} else if took > hiccupTime/2 {
+		bug.Errorf("it refused clients until %v after the write", took)
+	}
+}
+
+func TestThePrimaryRunsACommandWithALargeOldValueThatKeepsBeingOvertaken(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Always(t, "far-getset-starves-again", "GETSET gave -OVERLOADED too many writers")
+	f, large := newFake(), put([]byte("a"), []byte(strings.Repeat("v", 10_000)))[0]
+	f.apply(large)
+	f.intercept = func(*wire.Request) *wire.Refusal {
+		f.apply(large)
+		return nil
+	}
+	_, addr := f.serve(t, Options{Router: farPrimary{f}, Timeout: 2 * time.Second, Level: func() shard.Level { return shard.Level3 }})
+	if got := dial(t, addr).do("GETSET a 0"); !strings.HasPrefix(got, "'vvv") {
+		bug.Errorf("GETSET gave %s", got)
 	}
 }

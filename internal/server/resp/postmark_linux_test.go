@@ -12,6 +12,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
@@ -27,6 +28,13 @@ func dialWriter(t *testing.T, cluster *devcluster.Cluster, addr string) *client 
 		c.play("AUTH " + strings.TrimSpace(string(token)) + " => +OK")
 	}
 	return c
+}
+
+func muteToAll(cluster *devcluster.Cluster) (cut fault.Rules) {
+	for _, n := range cluster.Nodes {
+		cut.MuteTo = append(cut.MuteTo, shard.NodeID(n.Name))
+	}
+	return cut
 }
 
 func TestAWriteThatIsHeldOnItsWayDoesNotUndoALaterOne(t *testing.T) {
@@ -47,11 +55,7 @@ func TestAWriteThatIsHeldOnItsWayDoesNotUndoALaterOne(t *testing.T) {
 			cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, GatewaysPerRegion: 1, Faults: true, Secure: secure})
 			follower, other := cluster.Nodes[3], dialWriter(t, cluster, cluster.Nodes[0].RESP)
 			servers := []string{follower.RESP, cluster.Gateways[0].RESP} // The follower forwards the gateway's writes.
-			var cut fault.Rules
-			for _, n := range cluster.Nodes {
-				cut.MuteTo = append(cut.MuteTo, shard.NodeID(n.Name))
-			}
-			clients := make([]*client, 10*len(kinds)) // So many that some share an entry.
+			clients := make([]*client, 10*len(kinds))                    // So many that some share an entry.
 			for i := range clients {
 				clients[i] = dialWriter(t, cluster, servers[i/len(kinds)%len(servers)])
 				clients[i].play("SET warm 1 => +OK")
@@ -60,7 +64,7 @@ func TestAWriteThatIsHeldOnItsWayDoesNotUndoALaterOne(t *testing.T) {
 			spell := func(i int, script string) string {
 				return strings.NewReplacer("KEY", fmt.Sprintf("{t%d}k", i), " TAG", fmt.Sprint(" t", i)).Replace(script)
 			}
-			if err := follower.SetFaults(cut); err != nil {
+			if err := follower.SetFaults(muteToAll(cluster)); err != nil {
 				t.Fatal(err)
 			}
 			for i, c := range clients {
@@ -85,6 +89,37 @@ func TestAWriteThatIsHeldOnItsWayDoesNotUndoALaterOne(t *testing.T) {
 			}
 			other.playAtOnce(strings.Join(checks, "\n") + "\nGET n => '3'")
 		})
+	}
+}
+
+// The client hangs up and writes again within about a millisecond, which is inside the grace.
+func TestAWriteThatIsHeldOnItsWayDoesNotUndoOneRightBehindIt(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Sometimes(t, "write-within-the-grace-lands-later", "ended as 'old'")
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, Faults: true})
+	follower, other := cluster.Nodes[3], dial(t, cluster.Nodes[0].RESP)
+	patient := dial(t, follower.RESP)
+	patient.play("SET warm 1 => +OK")
+	if err := follower.SetFaults(muteToAll(cluster)); err != nil {
+		t.Fatal(err)
+	}
+	keys := strings.Fields("a b c d e f g h")
+	for _, key := range keys {
+		c := dial(t, follower.RESP)
+		c.play("PING => +PONG")
+		c.send("SET " + key + " old\r\n")
+		time.Sleep(time.Millisecond)
+		_ = c.Close()
+		other.play("SET " + key + " new => +OK")
+	}
+	if err := follower.SetFaults(fault.Rules{}); err != nil {
+		t.Fatal(err)
+	}
+	patient.play("SET behind 1 => +OK")
+	for _, key := range keys {
+		if got := other.do("GET %s", key); got != "'new'" {
+			bug.Errorf("%s ended as %s", key, got)
+		}
 	}
 }
 
