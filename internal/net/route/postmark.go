@@ -36,6 +36,17 @@ func (r *Router) repost(c *call, now shard.Instant) {
 // translate puts a postmark on the node's clock. Both times then lie about one way's trip later than they were.
 // It allows for no drift, since the bound on that would use up the grace between two readings.
 func (s *stamper) translate(mark shard.Postmark) shard.Postmark {
-	best, trip := s.clock.best, max(s.distance, s.clock.trip)
+	if s.clock.trip == 0 {
+		s.clock.askAt = 0
+	}
+	best, trip := s.clock.best, s.clock.usualTrip(s.distance)
 	return shard.Postmark{Sent: s.clock.least.arrival(mark.Sent), Yields: best.read.Add(mark.Yields.Sub(best.answered) + trip)}
+}
+
+// usualTrip trusts the table's distance only as far as the samples bear it out, since any excess adds to the grace.
+func (k *nodeClock) usualTrip(distance time.Duration) time.Duration {
+	if k.trip == 0 {
+		return 0
+	}
+	return max(k.trip, min(distance, k.least.trip(), k.best.trip()))
 }

@@ -69,6 +69,7 @@ func TestAWriteDoesNotYieldToOneThatWasSentWithIt(t *testing.T) {
 	const trip = 200 * time.Millisecond
 	asked := clock.Now()
 	k := newNodeClock(sample{asked: asked, read: asked.Add(time.Hour), answered: asked.Add(trip)})
+	k.observe(k.best)
 	s, sent := stamper{clock: &k, distance: trip}, asked.Add(sampleEvery)
 	if mark := s.translate(shard.Postmark{Sent: sent, Yields: sent.Add(firstGrace)}); mark.Yields.Sub(mark.Sent) != firstGrace {
 		t.Errorf("by an old reading of a far clock, its grace is %v", mark.Yields.Sub(mark.Sent))
@@ -128,5 +129,18 @@ func TestTwoReadingsTellHowFarANodeIs(t *testing.T) {
 	}
 	if k.observe(reading(now.Add(time.Second))); grace() != firstGrace {
 		t.Errorf("with no table of regions, the grace is %v", grace())
+	}
+}
+
+func TestATableThatOverstatesADistanceAddsNoGrace(t *testing.T) {
+	now := clock.Now()
+	near := sample{now, now, now.Add(time.Millisecond)}
+	k := newNodeClock(sample{now.Add(-time.Second), now, now}) // The greeting met a pause.
+	for range 2 {
+		mark := (&stamper{clock: &k, distance: time.Second}).translate(shard.Postmark{Yields: now})
+		if added := mark.Yields.Sub(now); added > near.trip() {
+			t.Errorf("the write yields %v too late", added)
+		}
+		k.observe(near)
 	}
 }
