@@ -8,7 +8,7 @@ Status: fixed. No release has it.
 
 **Cause.** [A command that has lost twice](one-writer-starves-old-values.md) ran on the primary, which logs its old value as a reply. Those filled the node's memory of request ids, and it then allows only small replies.
 
-**Fix.** A command goes there only once it has lost an attempt for each 128 bytes of its values. So that memory grows little faster than it does with plain writes.
+**Fix.** A command goes there only once it has lost an attempt, [or competed for 50 ms](far-getset-starves-again.md), for each 128 bytes of its values. So that memory grows little faster than it does with plain writes.
 
 **Cost.** A command with large values competes as in the last release, and can get `OVERLOADED`.
 

@@ -166,3 +166,18 @@ func TestALargeOldValueIsNotLoggedAfterAFewLosses(t *testing.T) {
 		}
 	})
 }
+
+func TestAFarCommandEarnsItsWayToThePrimaryByWaiting(t *testing.T) {
+	t.Parallel()
+	f, large, attempts := newFake(), put([]byte("a"), []byte(strings.Repeat("v", 2000)))[0], 13
+	f.apply(large)
+	f.intercept = func(*wire.Request) *wire.Refusal {
+		if attempts--; attempts < 0 {
+			return wire.Refuse(wire.Overloaded, "it has lost too often")
+		}
+		f.apply(large)
+		return nil
+	}
+	_, addr := f.serve(t, Options{Router: farPrimary{f}, Timeout: time.Minute, Level: func() shard.Level { return shard.Level3 }})
+	dial(t, addr).play("GETSET a 0 => 'vvv...")
+}

@@ -3,6 +3,7 @@ package resp
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/mutate"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -15,6 +16,11 @@ import (
 // replyBytesPerLoss bounds the values of any other transaction that goes there because it keeps losing. Members remember
 // those for minutes, in memory that all their shards share. So each lost attempt earns little more than a write's own receipt takes.
 const replyBytesPerLoss = 128
+
+// earnedBytes also counts the time spent, since a far writer has time for few attempts.
+func earnedBytes(lost int, spent time.Duration) int {
+	return max(lost, int(spent/lossTime)) * replyBytesPerLoss
+}
 
 // valueBytes returns how much of the rows that it has read the primary would log.
 func (t *transaction) valueBytes(rows []shard.Row) (bytes int) {

@@ -132,6 +132,12 @@ const (
 	markPollTime = 50 * time.Millisecond
 )
 
+// For onprimary.go.
+const (
+	// lossTime is how long a transaction must compete to earn as much as by one lost attempt.
+	lossTime = 50 * time.Millisecond
+)
+
 // For pauses.go.
 const (
 	pulsePeriod = quietTime / 2

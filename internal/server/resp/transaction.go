@@ -10,6 +10,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/protocol/mutate"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -114,9 +115,9 @@ func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 	}
 	h, tries := rehearsal{guess: l.now()}, contest{precedence: &l.claims}
 	defer tries.end()
-	valueBytes, mayEscalate := 0, l.level() >= shard.Level3
+	began, valueBytes, mayEscalate := clock.Now(), 0, l.level() >= shard.Level3
 	for first, lost := true, -1; first || competing.Err() == nil; first = false {
-		if lost++; mayEscalate && lost >= lossesBeforeClaim && valueBytes <= lost*replyBytesPerLoss { // The primary cannot be overtaken.
+		if lost++; mayEscalate && lost >= lossesBeforeClaim && valueBytes <= earnedBytes(lost, clock.Now().Sub(began)) { // The primary cannot be overtaken.
 			if bad := t.runOnPrimary(ctx, l); !tooLarge(bad) {
 				return bad
 			}
