@@ -1,6 +1,6 @@
 # A TLS client's timed-out write landed over its next one
 
-Status: fixed, from feature level 4.
+Status: fixed from feature level 4, but for the gap below.
 
 **Found by** the tester of [postmarks](../postmarks.md).
 
@@ -10,6 +10,6 @@ Status: fixed, from feature level 4.
 
 **Fix.** It allows for no more than the connection has measured, and for nothing until the second reading of the clock. The first try trusted the greeting. That took some milliseconds on a busy machine, and in one of two runs all 8 keys still went back.
 
-**Cost.** On a new connection to a far node, the first writes of a hot key are refused once. [A narrower gap stays](write-within-the-grace-lands-later.md).
+**Cost.** On a new connection to a far node, the first writes of a hot key are refused once. [A narrower gap stays](write-within-the-grace-lands-later.md): on a starved machine, 2 of 72 keys still went back. The likely cause is a reading that took over 10 ms.
 
 **Test.** `TestATableThatOverstatesADistanceAddsNoGrace`.

@@ -137,19 +137,35 @@ func (r *region) cutOff(t *testing.T, cut bool) {
 	eventually(t, "the node noticed", func() bool { return strings.Contains(c.do("CLUSTER INFO"), "state:fail") == cut })
 }
 
+// namedAndNameless runs a test for both kinds of client. It spells out another node's "key", and the "target" of its MOVED.
+func namedAndNameless(t *testing.T, test func(c *client, keyed func(string) string)) {
+	t.Parallel()
+	for _, named := range []bool{true, false} {
+		r := newRegion(t, Options{})
+		c, target := dial(t, r.addr), r.addr
+		if named {
+			c.play(asGoRedis)
+			target = r.neighbour
+		} else {
+			c.play("PING => +PONG")
+			time.Sleep(remindEvery) // It gets no MOVED before.
+		}
+		test(c, strings.NewReplacer("key", r.other, "target", target).Replace)
+	}
+}
+
 func TestOnlyALoneReadIsRedirected(t *testing.T) {
-	r := newRegion(t, Options{})
-	c, keyed := dial(t, r.addr), strings.NewReplacer("key", r.other, "neighbour", r.neighbour).Replace
-	c.play(asGoRedis)
-	c.playAtOnce(keyed("GET key => $-1\nSET key 1 => +OK\nSET key 2 => +OK\nGET key => '2'"))
-	c.play(keyed(`SET key 3 => +OK
+	namedAndNameless(t, func(c *client, keyed func(string) string) {
+		c.playAtOnce(keyed("GET key => $-1\nSET key 1 => +OK\nSET key 2 => +OK\nGET key => '2'"))
+		c.play(keyed(`SET key 3 => +OK
 		WATCH key => +OK
 		GET key => '3'
 		MULTI => +OK
 		GET key => +QUEUED
 		INCR key => +QUEUED
 		EXEC => ['3' :4]
-		GET key => -MOVED ... neighbour`))
+		GET key => -MOVED ... target`))
+	})
 }
 
 // phpredis gives no name, and crashes if it is sent to a node that its map lacks.

@@ -89,6 +89,7 @@ func TestAWatchThatMightGuardNothingIsRefused(t *testing.T) {
 }
 
 func TestALoneFcallIsRedirectedByItsKey(t *testing.T) {
-	r := newRegion(t, Options{})
-	dial(t, r.addr).play(asGoRedis + strings.ReplaceAll("\nFCALL CS.MGET 1 key 1 key => -MOVED ... ", "key", r.other) + r.neighbour)
+	namedAndNameless(t, func(c *client, keyed func(string) string) {
+		c.play(keyed("FCALL CS.MGET 1 key 1 key => -MOVED ... target"))
+	})
 }
