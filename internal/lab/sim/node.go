@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -23,6 +24,7 @@ type node struct {
 	dark       bool              // It has no power, so nothing refuses a connection.
 	stopped    []*clock          // Those of its runs that were ever frozen.
 	backedUpAt shard.Instant     // By the clock of the process that ran then.
+	firstBoot  shard.BootID
 	wallSkew   time.Duration
 	signs      signs
 	storeCut   bool // It cannot reach the control store.
@@ -59,6 +61,7 @@ func (n *node) start() {
 	}
 	n.disk.failing = false
 	boot, _ := n.disk.NewBoot()
+	n.firstBoot = cmp.Or(n.firstBoot, boot)
 	n.run(boot, n.cluster.newClock())
 }
 

@@ -36,6 +36,14 @@ func (p *process) LastStop(id shard.ID) shard.Stop { return p.node.disk.stops[id
 // Whole implements replica.Witness.
 func (p *process) Whole(boot shard.BootID) bool { return slices.Contains(p.node.disk.noted, boot) }
 
+// FirstBoot implements replica.Witness.
+func (p *process) FirstBoot() shard.BootID {
+	if !p.node.disk.Verified(p.node.firstBoot) {
+		return 0
+	}
+	return p.node.firstBoot
+}
+
 // Watermark implements replica.Witness.
 func (p *process) Watermark(id shard.ID, committed shard.Point) {
 	c, s, n := p.cluster, &p.cluster.store, p.node

@@ -15,6 +15,8 @@ type Witness interface {
 	LastStop(id shard.ID) shard.Stop
 	// Whole reports that the machine has run on since a boot, and remembers that the disk has lost nothing of it.
 	Whole(boot shard.BootID) bool
+	// FirstBoot returns the node's very first run, if the disk is known to have lost nothing since, or zero.
+	FirstBoot() shard.BootID
 	// Watermark raises the shard's watermark in the control store to a committed point,
 	// unless it is there already (S13). What the store then holds may come back.
 	Watermark(id shard.ID, committed shard.Point)

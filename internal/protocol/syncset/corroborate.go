@@ -15,9 +15,10 @@ const Uncorroborated = "some of its nodes restarted together with the control st
 	"that those were not restored from snapshots; start them, or `cascade remove` those that are gone for good, " +
 	"or if that would leave under three hosts, give `cascade recover` --members-stopped --accept-loss"
 
-// Unbroken reports that the copy has forgotten no intent since it last had a proof.
+// Unbroken reports that the copy has forgotten no intent since it last had a proof, or none at all.
 func (s *Set) Unbroken() bool {
-	return s.Sure() && (s.copy.IsMember() || s.copy.Anchor() > s.openedAt || s.host.Witness.Whole(s.provenBy))
+	w := s.host.Witness
+	return s.Sure() && (s.copy.IsMember() || s.copy.Anchor() > s.openedAt || w.Whole(s.provenBy) || w.Whole(w.FirstBoot()))
 }
 
 // firstHand reports that a member has spoken since the store's restart, and knew all that the listed run did.

@@ -1,12 +1,11 @@
 package node_test
 
 import (
-	"io"
-	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 )
@@ -14,6 +13,11 @@ import (
 func TestNodesLearnFromEachOtherWhereTheStoreHasMoved(t *testing.T) {
 	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1})
+	client, err := cascade.Dial(t.Context(), cluster.Addr(), cascade.Options{})
+	noError(t, err)
+	defer client.Close()
+	before, err := client.Locate(t.Context(), 0)
+	noError(t, err)
 	restart := func(p *devcluster.Process, flags ...string) {
 		p.Terminate()
 		p.Argv = append(p.Argv, flags...)
@@ -25,22 +29,12 @@ func TestNodesLearnFromEachOtherWhereTheStoreHasMoved(t *testing.T) {
 		follower.Argv[i] = strings.ReplaceAll(arg, cluster.ControlAddrs[0], moved)
 	}
 	restart(follower.Process)
-	for _, member := range cluster.Nodes[:3] {
-		found := func() bool { return strings.Contains(member.LogTail(), moved) && usesStore(member) }
-		for deadline := time.Now().Add(answerWithin); !found(); time.Sleep(20 * time.Millisecond) {
-			if time.Now().After(deadline) {
-				t.Fatalf("%s has not found the store", member.ID)
-			}
+	awaitReady(t, follower.HTTP)
+	cluster.Node(before.Primary).Kill()
+	for deadline := time.Now().Add(answerWithin); ; time.Sleep(20 * time.Millisecond) {
+		if _, err = client.Put(t.Context(), "k", nil); err == nil || time.Now().After(deadline) {
+			noError(t, err)
+			return
 		}
 	}
-}
-
-func usesStore(n *devcluster.Node) bool {
-	reply, err := http.Get("http://" + n.HTTP + "/metrics")
-	if err != nil {
-		return false
-	}
-	defer reply.Body.Close()
-	page, _ := io.ReadAll(reply.Body)
-	return strings.Contains(string(page), "\ncascade_control_store_usable 1")
 }

@@ -90,6 +90,16 @@ func (w *witness) LastStop(id shard.ID) shard.Stop { return w.node.standing.stop
 
 func (w *witness) Whole(boot shard.BootID) bool { return w.node.folder.Whole(boot) }
 
+func (w *witness) FirstBoot() shard.BootID {
+	s := &w.node.standing
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.saved.Left || s.saved.CaughtUp != s.saved.First {
+		return 0
+	}
+	return s.saved.First
+}
+
 func (w *witness) Watermark(id shard.ID, committed shard.Point) {
 	w.watermarks.put(id, control.Watermark{Shard: id, Point: committed})
 }
