@@ -19,6 +19,20 @@ func TestAPrimaryLeavesAFullMachineAndReturnsOnceItHasRoom(t *testing.T) {
 	`)
 }
 
+// Beside a job of the lowest priority, a node's threads wait long for each brief run, and yet it has all the room it needs.
+func TestANodeThatKeepsUpGetsItsSeatBackOnAFullMachine(t *testing.T) {
+	tell(t, `
+		cluster nodes=4
+		load 500ms
+		kill a
+		within 6s primary=b size=3 a.member=no
+		start a
+		contend a 22
+		within 150s primary=a
+		during 20s primary=a
+	`)
+}
+
 func TestTwoMembersOnFullMachinesLoseTheirSeats(t *testing.T) {
 	for full, calm := range map[string]string{"a,c": "b", "a,b": "c", "b,c": "a"} {
 		t.Run(full, func(t *testing.T) {

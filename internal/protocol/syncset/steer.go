@@ -51,12 +51,16 @@ func (p *primary) steer() {
 		to := p.host.Peers.Get(step.Node)
 		r := p.node.observe(to)
 		wait := r.wait(now)
-		if way.urgent {
-			wait = urgentAfter
-		} else if to.Busy() || r.fullAt != 0 && now.Sub(r.fullAt) < fullMemory || !p.node.asQuick(to, step.Replaces) {
+		needed := wait
+		switch {
+		case way.urgent:
+			needed = urgentAfter
+		case to.Busy() || !p.node.asQuick(to, step.Replaces):
 			continue
+		case r.fullAt != 0 && now.Sub(r.fullAt) < fullMemory:
+			needed = 2 * wait // Only a try shows whether the other programs give way.
 		}
-		calm := now.Sub(max(r.wellSince, way.troubledAt)) >= wait && now.Sub(p.adoptedAt) >= stepGap
+		calm := now.Sub(max(r.wellSince, way.troubledAt)) >= needed && now.Sub(p.adoptedAt) >= stepGap
 		if !calm || !p.started() || p.host.Leaving || p.dismissed(to) || !p.hearsStore() {
 			continue
 		}
