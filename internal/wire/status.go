@@ -121,6 +121,9 @@ type CopyStatus struct {
 // Restoring is the Refusing of a shard that a restore has locked.
 const Restoring = "a restore has not finished, so reads and writes are refused"
 
+// StandsStill ends the Problem of a primary that is not Serving, and yet answers some reads (S12).
+const StandsStill = "; meanwhile it serves the keys that its unconfirmed writes leave alone"
+
 // Past is what a copy knows of the configs that a lost control store held.
 type Past struct {
 	Seats  shard.Seats  `json:"seats"`

@@ -224,7 +224,7 @@ func (s *Survey) examineCopies(f *findings, id shard.ID) {
 	}
 	for _, node := range s.Layout.Holders(id) {
 		c := s.Copy(node, id)
-		serving = serving || c != nil && c.Serving
+		serving = serving || c != nil && (c.Serving || strings.HasSuffix(c.Problem, wire.StandsStill))
 		s.examineCopy(f, node, id, severity)
 	}
 	if !serving {

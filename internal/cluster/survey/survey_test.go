@@ -63,6 +63,20 @@ func TestStatusLeadsWithTheWorstProblem(t *testing.T) {
 	}
 }
 
+func TestStatusKnowsThatAStandstillServesReads(t *testing.T) {
+	for ending, want := range map[string]bool{"": true, wire.StandsStill: false} {
+		problems := fmt.Sprint(surveyOf(func(all copies) {
+			for _, c := range all {
+				c.Serving, c.Writable = false, false
+			}
+			all["n0"].Problem = "a write needs three disks" + ending
+		}).Problems())
+		if strings.Contains(problems, "no copy serves reads") != want {
+			t.Errorf("with %q: got %s", ending, problems)
+		}
+	}
+}
+
 func TestFarNodeHasTimeForItsHandshakes(t *testing.T) {
 	layout := surveyOf(func(copies) {}).Layout
 	if got := timeoutFor(layout, 0, "n1"); got != Timeout {

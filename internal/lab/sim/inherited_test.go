@@ -38,6 +38,7 @@ func TestTwoHostsServeTheKeysThatAnInheritedWriteLeavesAlone(t *testing.T) {
 	tell(t, inheritedOnTwoDisks+`
 		get b other 0s        => old
 		advance 20s
+		expect b.problem~meanwhile
 		get b other           => old
 		restart b c
 		advance 12s

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
@@ -88,7 +89,7 @@ func (c *cluster) attend() bool {
 // must hear (S9, S19), a follower (S10), or a third host (S12). Otherwise the shard must go on by itself.
 func (c *cluster) startAwaited(id shard.ID) bool {
 	says := func(problem string) bool {
-		return slices.ContainsFunc(c.nodes, func(n *node) bool { return n.status(id).Problem == problem })
+		return slices.ContainsFunc(c.nodes, func(n *node) bool { return strings.HasPrefix(n.status(id).Problem, problem) })
 	}
 	var awaited []*node
 	switch {

@@ -20,6 +20,11 @@ func (c *Copy) StandStill(s *Standstill) {
 	c.Touch()
 }
 
+// ServesStandstill reports that the copy has a Standstill which is young enough for a read.
+func (c *Copy) ServesStandstill() bool {
+	return c.standstill != nil && c.host.Now.Sub(c.standstill.Date.At) <= shard.MaxAge
+}
+
 // publishStandstill ends one that the state has caught up with, or whose date has become void.
 func (c *Copy) publishStandstill() {
 	s := c.standstill

@@ -286,7 +286,9 @@ func (s *Set) Describe(status *wire.CopyStatus) {
 	switch {
 	case s.primary != nil:
 		status.Role, status.Problem = wire.Primary, s.primary.problem()
-		status.Writable = status.Problem == ""
+		if status.Writable = status.Problem == ""; !status.Writable && s.copy.ServesStandstill() {
+			status.Problem += wire.StandsStill
+		}
 		for _, o := range s.primary.others {
 			if o.stage == proposed {
 				status.Proposed = append(status.Proposed, o.Member)
