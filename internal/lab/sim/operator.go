@@ -22,7 +22,14 @@ func (c *cluster) survivors(id shard.ID) (nodes []*node) {
 
 // rescue does what `cascade recover` does, and reports whether it changed anything.
 func (c *cluster) rescue(id shard.ID) bool {
-	return c.store.sound() && (len(c.survivors(id)) == 0 || c.careless) && c.promote(id)
+	return c.store.sound() && (len(c.survivors(id)) == 0 && !c.ledFromRestoredDisk(id) || c.careless) && c.promote(id)
+}
+
+// ledFromRestoredDisk reports that a shard's primary still runs, and started after its disk had gone back. That run has lost nothing.
+func (c *cluster) ledFromRestoredDisk(id shard.ID) bool {
+	primary := c.store.config(id).Primary()
+	n := c.byID[primary.Node]
+	return n.runs(primary) && !n.disk.corrupted && !slices.Contains(n.disk.backup.boots, primary.Boot)
 }
 
 // promote starts a new generation from the most advanced copy that runs.
