@@ -16,4 +16,6 @@ No record can close this. The members are down throughout such a promotion, so i
 
 A second reader checked this argument against the code. It holds as long as an accepted loss may promote any two nodes. There is one gap: two followers on one host cannot have been promoted together (S12), but the rebuild counts nodes and not hosts, so it asks for the flag then too. Counting hosts would have to trust that neither has had another `--host` since the last layout that is known.
 
+The need for three disks does not end it. The operator who promotes two followers can remove the stopped members too, and that layout is lost with the store and those two.
+
 `TestDeadFollowersDoNotMatterAfterEveryMemberRestarts` is expected to fail.

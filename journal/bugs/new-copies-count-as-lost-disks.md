@@ -21,6 +21,8 @@ The flag then promotes the longest log, so it loses nothing if every node runs a
 - Saving the seats sooner only shortens the first gap. It would also put the record on the disk before a follower's log more often, and after a power loss a copy would then claim a proof that it no longer holds.
 - Marking a copy only while a rebuild is unfinished would close the first gap. But a node that slept through a rebuild from a stale layout would then refill its freed copy unmarked, and an earlier release drops the layout's sign that a rebuild is unfinished.
 
-A full fix needs a durable record of which shards each folder has freed, and under which layout.
+**The second and third gaps are forced,** though not their length. In another run, an accepted loss promotes the two nodes while the members are stopped, and they confirm writes alone. They lose their folders with the store, start empty, and copy the shard from the returning members. Until a proof is saved, their folders show no more in the first run than in that one.
+
+The first and fourth are not forced, since those nodes have kept their folders. A fix needs a durable record of which shards each folder has freed, and under which layout.
 
 **Test.** `TestNodesWithNewCopiesHaveLostNoDisk` is expected to fail.
