@@ -21,6 +21,8 @@ const (
 	maxRegionTries   = 2
 	maxFollowerTries = 4
 	smallGroup       = 9
+	// With this many nodes down and no follower in reach, a read in a large group goes on to the members too.
+	desertedAfter = 3 * maxRegionTries
 
 	// A node that lacks a quarter of its shards serves this many reviews in a row once in a hundred tries.
 	probationPasses = 16
@@ -121,7 +123,8 @@ func (r *Router) reader(g *group, now shard.Instant) *peer {
 	if g.reader == nil {
 		g.reader = r.choose(g, nil, now)
 	} else if g.reader.failed(now) && now >= g.nextChoice {
-		if p := r.choose(g, failedNeighbours(g, now), now); p != nil && !p.failed(now) && r.mayReadFrom(g, p, now) {
+		p := cmp.Or(r.lastResort(g, func(p *peer) bool { return p == g.reader }, now), r.choose(g, failedNeighbours(g, now), now))
+		if p != nil && !p.failed(now) && r.mayReadFrom(g, p, now) {
 			g.reader = p
 		} else {
 			g.nextChoice = now + hedgeStep
@@ -277,6 +280,8 @@ func (r *Router) nextInPass(c *call, now shard.Instant) *peer {
 	var p *peer
 	if g.reader.inLine() {
 		p = r.pastLine(c, g, now)
+	} else if last := r.lastResort(g, c.tried, now); last != nil {
+		p = last
 	} else if len(c.attempts) < g.longestPass() {
 		p = r.choose(g, c.attempts, now)
 	}
@@ -285,6 +290,30 @@ func (r *Router) nextInPass(c *call, now shard.Instant) *peer {
 		return nil
 	}
 	return p
+}
+
+// lastResort returns a member for a read whose large group seems to have no follower left, or nil.
+// To dial every follower first would take far longer than the read may.
+func (r *Router) lastResort(g *group, tried func(*peer) bool, now shard.Instant) *peer {
+	if len(g.order) <= smallGroup || g.drought.since == 0 || now.Sub(g.drought.since) < tourAfter || r.crowded(now) {
+		return nil
+	}
+	var untried *peer
+	lost := 0
+	for _, p := range g.order {
+		switch {
+		case p.down:
+			lost++
+		case p.memberships == 0 && p.conn != nil:
+			return nil
+		case p.memberships > 0 && !p.failed(now) && !tried(p) && p.ID != r.opts.Self:
+			untried = cmp.Or(untried, p)
+		}
+	}
+	if lost < desertedAfter {
+		return nil
+	}
+	return untried
 }
 
 // endPass makes a read wait, and then start over with the nodes that refused.
