@@ -10,7 +10,7 @@ Status: open.
 
 **The rest is forced.** Take two runs that are the same until the members and the store stop, in order or not. In the first, the follower is destroyed, and the others start. In the second, their disks are saved and they start, the follower replaces a member, and a write is confirmed. All stop, the saved disks are put back, and the follower is slow to start. The nodes that answer have the same bytes in both. In the second, the follower is an intact member, so P1 forbids going on. A vouch or a record of an orderly stop is on the saved disks in both runs, so neither tells them apart.
 
-One narrow case is not forced: [a follower that restarts just after its first proof](young-follower-counts-as-rebooted.md) since a reboot.
+One narrow case is not forced: [a follower that restarts just after its first proof](young-follower-strands-a-shard.md) since a reboot.
 
 A large group [makes the other choice](rollback-that-no-follower-saw.md), since there the second run needs half of the followers to go back or be cut off too, and the first is the usual case.
 

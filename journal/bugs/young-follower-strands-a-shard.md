@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** `TestNodesLearnFromEachOtherWhereTheStoreHasMoved`, which began to fail with [the fix for a loss](rollback-past-a-killed-member.md). The wait was first taken for a forced one, and the test lost its failover for a while.
+**Found by** `TestNodesLearnFromEachOtherWhereTheStoreHasMoved`, which began to fail with [the fix for a loss](rollback-past-a-killed-member.md). The wait was first taken for a forced one, and the test lost its failover for a while. The tester of the control store then showed it on real processes, in three attempts of four. With the fix, five of five took writes within 1 s.
 
 **How it showed.** In a new cluster of four nodes, the control store and the follower restarted, and the primary was killed. The shard took no write until the primary returned. A cluster that was 4 s old failed over.
 
