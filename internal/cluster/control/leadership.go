@@ -89,12 +89,26 @@ func (c *candidacy) keepEstimating(ctx context.Context, server *etcdserver.EtcdS
 	}
 }
 
-// run bids until ctx ends. A better place must last through several estimates. A drag has lasted already.
+// run bids until ctx ends. A better place must last through several estimates. A drag has lasted already, but
+// says nothing of the network: a member that drops packets would lose the lead and ask again, were it not for dragRest.
 func (c *candidacy) run(ctx context.Context, server *etcdserver.EtcdServer, roll *rollCall, log *slog.Logger) {
 	pause := c.every / looksPerEstimate
+	var askedOnDrag bool
+	var restUntil time.Time
+	won := func() {
+		if askedOnDrag {
+			askedOnDrag, restUntil = false, time.Now().Add(dragRest)
+		}
+	}
 	for beatenAt := time.Now(); clock.Sleep(ctx, pause/2+rand.N(pause)) == nil; { // Two bids at once would move the lead twice.
 		leader := server.Lead()
+		if leader == uint64(server.MemberID()) { // A bid may succeed after its call has timed out.
+			won()
+		}
 		theirs, own := fitnessOf(ctx, roll.leader(server)), c.fitness()
+		if time.Now().Before(restUntil) {
+			own.drag = max(own.drag, theirs.drag)
+		}
 		// A member that lags would take the lead late, and the store takes no write meanwhile.
 		if !own.beats(theirs) || server.IsLearner() || !isCurrent(ctx, server) || server.Lead() != leader {
 			beatenAt = time.Now()
@@ -103,8 +117,10 @@ func (c *candidacy) run(ctx context.Context, server *etcdserver.EtcdServer, roll
 		if !own.outpaces(theirs) && time.Since(beatenAt) < (winsNeeded-1)*c.every {
 			continue
 		}
+		askedOnDrag = own.outpaces(theirs)
 		call, cancel := context.WithTimeout(ctx, electionMs*time.Millisecond)
 		if server.MoveLeader(call, leader, uint64(server.MemberID())) == nil {
+			won()
 			log.Info("this member has taken the lead of the control store, since failovers wait less for it",
 				"wait", own.wait(), "before", theirs.wait())
 		}

@@ -2,8 +2,11 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -129,5 +132,44 @@ func TestOnlyAClearGainMovesTheLead(t *testing.T) {
 		if got := test.own.beats(test.leader); got != test.want || got && test.leader.beats(test.own) {
 			t.Errorf("%s: the lead moves: %t, and back: %t", name, got, test.leader.beats(test.own))
 		}
+	}
+}
+
+// A member with a quick disk and a bad network loses each lead that it takes.
+func TestAMemberThatLosesTheLeadItAskedForDoesNotAskAgain(t *testing.T) {
+	t.Parallel()
+	const quick, fsync, won = 0, 600 * time.Millisecond, "has taken the lead"
+	s := newTrio(t)
+	s.awaitWhole()
+	for _, slow := range []int{1, 2} {
+		background(t, func(ctx context.Context) {
+			for writes := s.servers[slow].Load().Backend().BatchTx(); ctx.Err() == nil; writes.Unlock() {
+				writes.LockOutsideApply()
+				time.Sleep(fsync)
+			}
+		})
+	}
+	depose := func() {
+		server := s.servers[quick].Load()
+		leads := server.Leader() == server.MemberID()
+		if time.Sleep(time.Second); leads { // It has had time to notice.
+			ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+			defer cancel()
+			_ = server.MoveLeader(ctx, server.Lead(), uint64(s.servers[1].Load().MemberID())) // The next call tries again.
+		}
+	}
+	eventually(t, func() error {
+		if depose(); !s.logged(quick, won) {
+			return errors.New("the quick member has not asked for the lead")
+		}
+		return nil
+	})
+	for range 4 {
+		depose()
+	}
+	text, err := os.ReadFile(s.log(quick))
+	must(t, err)
+	if wins := strings.Count(string(text), won); wins != 1 {
+		t.Errorf("the quick member took the lead %d times", wins)
 	}
 }

@@ -121,6 +121,8 @@ const (
 	leastGain  = 30 * time.Millisecond
 	// A member counts as slower than another if its drag is twice as long, and leastDrag more.
 	leastDrag = 100 * time.Millisecond
+	// dragRest is how long a member that has won the lead by its drag does not ask on that ground again.
+	dragRest = 10 * time.Minute
 )
 
 // For ledger.go.
