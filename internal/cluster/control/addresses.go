@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/metadata"
@@ -66,26 +67,53 @@ func (c *Client) Suggest(addrs []string) {
 	}
 }
 
+// recognizer returns etcd's id of the store at addrs, or zero unless the client could use that store as it stands.
+type recognizer func(ctx context.Context, addrs []string) types.ID
+
+// recognize asks over a connection of its own, and accuses nobody: a wrong store says nothing about the client's own.
+func (c *Client) recognize(ctx context.Context, addrs []string) types.ID {
+	there, err := Dial(Options{Endpoints: addrs, Dialer: c.options.Dialer, Credentials: c.options.Credentials, extraTime: connectTimeout})
+	if err != nil {
+		return 0
+	}
+	defer there.Close()
+	reply, err := there.pool.commit(ctx, txn{when: c.witness.recall().conditionsIn(*c.cluster.Load()), then: currentRead.then})
+	if err != nil || !reply.Succeeded {
+		return 0
+	}
+	return types.ID(reply.Header.ClusterId)
+}
+
 // followMembers looks at the list of members whenever p.unsure says so, until ctx ends. It replaces only an
-// address that has been in that list, so a client that knows the members under other ones keeps those.
-func (p *pool) followMembers(ctx context.Context, log *slog.Logger) {
-	everListed := map[string]bool{}
+// address that the same store has listed, so a client that knows the members under other ones keeps those, and none changes stores.
+func (p *pool) followMembers(ctx context.Context, recognize recognizer, log *slog.Logger) {
+	listedBy := map[string]types.ID{}
 	for {
 		var listed []string
+		var store types.ID
+		gone := func(e *endpoint) bool {
+			return listedBy[e.addr()] != 0 && !slices.Contains(listed, e.addr()) && e.conn.GetState() != connectivity.Ready
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case listed = <-p.suggested:
+			if slices.ContainsFunc(p.endpoints, gone) {
+				store = recognize(ctx, listed)
+			}
 		case <-p.unsure:
-			listed = p.listedAddrs(ctx)
+			listed, store = p.listedAddrs(ctx)
 			p.listed.Store(&listed)
 		}
+		if store == 0 {
+			continue
+		}
 		for _, addr := range listed {
-			everListed[addr] = true
+			listedBy[addr] = store
 		}
 		for _, e := range p.endpoints {
 			free := slices.IndexFunc(listed, p.lacks)
-			if free < 0 || !everListed[e.addr()] || slices.Contains(listed, e.addr()) || e.conn.GetState() == connectivity.Ready {
+			if free < 0 || listedBy[e.addr()] != store || !gone(e) {
 				continue
 			}
 			if log != nil {
@@ -102,8 +130,8 @@ func (p *pool) lacks(addr string) bool {
 	return !slices.ContainsFunc(p.endpoints, func(e *endpoint) bool { return e.addr() == addr })
 }
 
-// listedAddrs returns the voters' addresses, as the first connected member to answer has them.
-func (p *pool) listedAddrs(ctx context.Context) (addrs []string) {
+// listedAddrs returns the voters' addresses, as the first connected member to answer has them, and etcd's id of its store.
+func (p *pool) listedAddrs(ctx context.Context) (addrs []string, store types.ID) {
 	for _, e := range p.fromPreferred() {
 		if e.conn.GetState() != connectivity.Ready {
 			continue
@@ -119,7 +147,7 @@ func (p *pool) listedAddrs(ctx context.Context) (addrs []string) {
 				addrs = append(addrs, reachable(hostOf(m.ClientURLs), hostOf(m.PeerURLs)))
 			}
 		}
-		break
+		return addrs, types.ID(list.GetHeader().GetClusterId())
 	}
-	return addrs
+	return nil, 0
 }

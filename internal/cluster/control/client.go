@@ -48,6 +48,8 @@ type Options struct {
 	// Machine goes with a node's registration.
 	Machine shard.MachineID
 
+	recognize recognizer // Dial sets it.
+
 	// Only tests set these.
 	clockAhead time.Duration
 	extraTime  time.Duration // For each call.
@@ -76,12 +78,13 @@ func Dial(o Options) (*Client, error) {
 	if o.Credentials != nil && !o.Credentials.IsServer() {
 		return nil, fmt.Errorf("the control store takes no token; name the folder %q with --credentials", auth.Node)
 	}
-	p, err := newPool(o)
-	if err != nil {
+	c := &Client{options: o, witness: witness{alerts: make(chan struct{}, 1)}, missedRestart: make(chan struct{}, 1)}
+	c.cluster.Store(&o.Cluster)
+	o.recognize = c.recognize
+	var err error
+	if c.pool, err = newPool(o); err != nil {
 		return nil, err
 	}
-	c := &Client{options: o, pool: p, witness: witness{alerts: make(chan struct{}, 1)}, missedRestart: make(chan struct{}, 1)}
-	c.cluster.Store(&o.Cluster)
 	c.NoteLevels(shard.Levels{})
 	return c, nil
 }
@@ -117,7 +120,7 @@ func (c *Client) guard(ctx context.Context, commit committer, ops ...clientv3.Op
 		return nil, fmt.Errorf("%w: %s", ErrLost, seen.accusation)
 	}
 	reply, err := commit(ctx, txn{
-		when:      append(seen.conditions(), clientv3.Compare(clientv3.Value(clusterKey), "=", string(cluster))),
+		when:      seen.conditionsIn(cluster),
 		then:      append(slices.Clip(ops), clientv3.OpGet(swapsKey)),
 		otherwise: storeStateOps(),
 	})

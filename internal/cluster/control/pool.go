@@ -77,7 +77,7 @@ func newPool(o Options) (*pool, error) {
 	go p.redial(ctx)
 	go p.tidy(ctx)
 	if len(p.endpoints) > 1 || o.Logger != nil { // Otherwise the client is meant for one member.
-		go p.followMembers(ctx, o.Logger)
+		go p.followMembers(ctx, o.recognize, o.Logger)
 	}
 	return p, nil
 }

@@ -91,13 +91,14 @@ func (w *witness) alert() {
 	}
 }
 
-// conditions hold in a store that has not gone back, as far as m can tell.
-func (m memory) conditions() []clientv3.Cmp {
+// conditionsIn hold in a store of cluster that has not gone back, as far as m can tell.
+func (m memory) conditionsIn(cluster shard.ClusterID) []clientv3.Cmp {
 	floor := missing(floorKey)
 	if m.floor != 0 {
 		floor = clientv3.Compare(clientv3.Value(floorKey), "=", stamp(m.floor))
 	}
-	return []clientv3.Cmp{floor, missing(doubtKey), clientv3.Compare(clientv3.Version(swapsKey), ">", m.swaps-1)}
+	ours := clientv3.Compare(clientv3.Value(clusterKey), "=", string(cluster))
+	return []clientv3.Cmp{floor, missing(doubtKey), clientv3.Compare(clientv3.Version(swapsKey), ">", m.swaps-1), ours}
 }
 
 // Alerts signals that Vet may have something new to say.
