@@ -78,6 +78,8 @@ func (t *truth) checkProposal(p *process, next shard.Config) {
 	switch {
 	case !listed || next.Primary() != self || next.Generation != old.Generation && !renews:
 		c.failf("S1: %v proposed %+v after %+v", self, next, old)
+	case next.Epoch != old.Epoch+1 && (next.Epoch != old.Epoch+2 || adds || p.heard == 0 || p.node.level() < shard.Level4):
+		c.failf("S10: %v proposed %+v after %+v, and may skip no epoch", self, next, old)
 	case len(next.Members) < shard.MinSet || len(next.Members) > shard.FullSet || len(slices.Compact(slices.Clone(nodes))) < len(next.Members):
 		c.failf("S1: %v proposed the members %v", self, next.Members)
 	case p.node.layout.Hosts(nodes) < len(nodes) && p.node.layout.Hosts(shard.Nodes(old.Members)) > 1:

@@ -56,10 +56,26 @@ func (c *cluster) provesWhole(id shard.ID) bool {
 }
 
 // mayHaveGoneBackWithStore reports that a member's listed run has not outlived the store's last restart, and that it is not whole.
+// Beside a whole member, those that are down or may have gone back must also be enough to witness a swap, unless an intent names one that is down.
 func (c *cluster) mayHaveGoneBackWithStore(id shard.ID) bool {
-	return c.store.inQuestion != 0 && slices.ContainsFunc(c.store.config(id).Members, func(m shard.Member) bool {
-		return !c.whole(id, m) && !slices.Contains(c.store.visitors, m)
-	})
+	config, holders := c.store.config(id), c.holders(id)
+	doubted := func(m shard.Member) bool { return !c.whole(id, m) && !slices.Contains(c.store.visitors, m) }
+	if c.store.inQuestion == 0 || !slices.ContainsFunc(config.Members, doubted) {
+		return false
+	}
+	down := func(node shard.NodeID) bool { return c.byID[node].process == nil }
+	members, followers, named := 0, 0, false
+	for _, n := range holders {
+		switch m, listed := config.Listed(n.ID); {
+		case listed && !c.whole(id, m):
+			members++
+		case !listed && (down(n.ID) || !n.process.Whole(n.process.FirstBoot()) || n.process.mayDoubt()):
+			followers++
+		}
+		intent := n.disk.intents[id]
+		named = named || intent.Epoch == config.Epoch && slices.ContainsFunc(intent.Nodes, down)
+	}
+	return !c.provesWhole(id) || named || 2*members > len(config.Members) || members+followers >= max(shard.MinSet, len(holders)/2)
 }
 
 // dropDoubtfulNote does what a node does with its note, and checks that it has cause.
