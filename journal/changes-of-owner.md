@@ -19,6 +19,6 @@ Asking those before every write would cover any absence, but would let a frozen 
 So only an owner asks, and no map names it until its layout is 0.3 s old. Two nodes can still succeed each other in different shards, as all do after a start. A request therefore names the time of its change, and does not wait for a connection that itself waits for a change which is no earlier.
 At first a stall counted as such a change at its own time. On an overloaded machine 5 of 38,178 keys were then wrong, perhaps because a former owner's stall outranked the drain. It now ranks a minute earlier.
 The other suspect was a connection's single look of 1 ms for the end of its input, which can run out before it has read anything. It now reads until it has what the kernel showed.
-With all nodes frozen for 120 ms twice a second, and three clusters on three cores, 38 of 139,101 keys were wrong before these two changes, and 2 of 270,390 after. Those two were not traced.
+With all nodes frozen for 120 ms twice a second, and three clusters on three cores, 38 of 139,101 keys were wrong before these two changes, and 2 of 270,390 after. A trace of such a run found [a chain that was taken for a circle](bugs/heir-gives-way-to-its-former-owner.md).
 
 **Limits.** A former owner answers after a quarter of a command's time at the latest, or one client that takes no replies would stop the rest. [That case stays](bugs/silent-owner-reorders-writes.md).

@@ -39,7 +39,14 @@ func (m *Map) Follow(old, next *placement.Layout) {
 	s, before, after, now := &m.successions, rank(old, self.Region), rank(next, self.Region), m.opts.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for id := range min(len(before), len(after), len(s.of)) {
+	shards, ranked := min(len(before), len(after), len(s.of)), time.Now()
+	for id := range shards {
+		if firstOf(before[id]) == m.opts.Self && firstOf(after[id]) != m.opts.Self {
+			ranked = ranked.Add(-newsTime) // Its own heir must not give way to it, though that may have had the layout first.
+			break
+		}
+	}
+	for id := range shards {
 		was, is := firstOf(before[id]), firstOf(after[id])
 		if was == is {
 			continue
@@ -49,7 +56,7 @@ func (m *Map) Follow(old, next *placement.Layout) {
 			formers = append(formers, last.Formers...)
 		}
 		formers = slices.DeleteFunc(formers, func(n shard.NodeID) bool { return n == is || n == "" })
-		s.of[id].Store(&Succession{Since: time.Now(), Rank: time.Now(), Formers: formers, until: now.Add(MapLife)})
+		s.of[id].Store(&Succession{Since: time.Now(), Rank: ranked, Formers: formers, until: now.Add(MapLife)})
 		s.changedAt.Store(int64(now))
 	}
 }
