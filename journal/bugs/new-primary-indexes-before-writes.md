@@ -11,8 +11,8 @@ In the simulator's power loss of a whole group, writes now return after 8 to 12 
 
 **Cost.** Those that wait for the index do so up to a third longer. The sieve takes four to eight bytes for each id, until the index is whole.
 
-**What is left.** Sieving takes about 0.1 s of one processor for each million writes. That still passes the 10 s of P5 with some millions, on a twentieth of a processor. A new member that takes over while it builds its whole index still finishes that first.
+**What is left.** Sieving takes about 0.1 s of one processor for each million writes. That still passes the 10 s of P5 with some millions, on a twentieth of a processor. A repeat of an older write waits for the whole index, which took 18 to 20 s with 800,000 ids. A new member that takes over while it builds its whole index still finishes that first.
 
 [The journal of the index](../index-after-a-restart.md#a-sieve-first) has the figures, and the designs that were not built.
 
-**Tests.** `TestP5OutlastsTheIndexOfManyRequestIDs` and `TestOnlyARepeatOfAnOlderWriteWaitsForTheWholeIndex` cover the fix. `TestP5OutlastsTheSieveOfFourTimesAsManyRequestIDs` is expected to fail. It requires that writes resume within a further minute.
+**Tests.** `TestP5OutlastsTheIndexOfManyRequestIDs` and `TestOnlyARepeatOfAnOlderWriteWaitsForTheWholeIndex` cover the fix. `TestP5OutlastsTheSieveOfFourTimesAsManyRequestIDs` and `TestP5HoldsForARepeatOfAnOlderWriteAmongManyRequestIDs` are expected to fail. They require that writes resume within a further minute.

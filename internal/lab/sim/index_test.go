@@ -38,15 +38,46 @@ func TestP5OutlastsTheSieveOfFourTimesAsManyRequestIDs(t *testing.T) {
 	restartWithRequestIDs(t, knownbug.Always(t, "new-primary-indexes-before-writes", "still reads its request ids"), 800_000)
 }
 
-func restartWithRequestIDs(t *testing.T, verdict testing.TB, eachShard int) {
+func TestP5HoldsForARepeatOfAnOlderWriteAmongManyRequestIDs(t *testing.T) {
 	t.Parallel()
+	bug := knownbug.Always(t, "new-primary-indexes-before-writes", "still waits for the index")
 	c := calmCluster(t, shape{nodes: 5, shards: 4, syncSets: 1})
+	writer := c.newClient(world.Regions[0])
+	answered := func(w *write, within time.Duration) bool {
+		return c.await(within, lookEvery, func() bool { return w.done }) && c.err == nil
+	}
+	var writes [2]*write
+	for i := range writes {
+		c.advance(6 * time.Second)
+		writes[i] = c.newWrite(0, shard.Op{Kind: shard.OpIncrement, Key: []byte("k"), Number: 1})
+		if writer.submit(writes[i]); !answered(writes[i], time.Second) {
+			t.Fatalf("a calm cluster took no write: %v", c.err)
+		}
+	}
+	older := writes[0]
+	c.restartWithRequestIDs(200_000)
+	older.done = false
+	if writer.submit(older); !answered(older, writableWithin) {
+		bug.Error("the repeat still waits for the index")
+	}
+	if !answered(older, time.Minute) {
+		t.Errorf("the repeat was not answered rightly: %v%s", c.err, c.describe(0))
+	}
+}
+
+func (c *cluster) restartWithRequestIDs(eachShard int) {
 	c.oldReceipts = eachShard
 	c.limitProcessors(0.05)
 	for _, n := range c.shuffledMembers(c.store.config(0)) {
 		n.kill()
 		n.start()
 	}
+}
+
+func restartWithRequestIDs(t *testing.T, verdict testing.TB, eachShard int) {
+	t.Parallel()
+	c := calmCluster(t, shape{nodes: 5, shards: 4, syncSets: 1})
+	c.restartWithRequestIDs(eachShard)
 	says := func(part string) bool {
 		return slices.ContainsFunc(c.truths, func(t *truth) bool {
 			status := c.byID[c.store.config(t.id).Primary().Node].status(t.id)
