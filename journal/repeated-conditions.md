@@ -9,6 +9,7 @@ The runs had two to five processors of a machine whose load was two to four time
 | [A follower stayed full](bugs/follower-spends-last-room.md), in one run of nine. | `all-disks-full`, nine new seeds | All passed, which chance alone would give one time in three. |
 | [An export found its file locked](bugs/lock-outlives-its-run.md), once. | `TestMovingADataSet`, 12 times beside tests that start processes | All passed. |
 | A secure cluster [never became ready](final-check-of-releases.md), once. | 18 secure clusters, for six new seeds each of `faulty-move`, `homes` and `stalled-interior` | All started and passed. They were of today's build, and not of `3b92399`. |
+| Three tests of the control store [ran out of time](steady-tests.md) under the race detector. | 12 times each, with that detector | All passed. |
 
 | Loosened test | Now |
 |---|---|

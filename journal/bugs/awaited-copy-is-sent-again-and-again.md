@@ -24,6 +24,8 @@ Status: fixed.
 
 Each row is one run. The first guess, that the tree and the turns were the whole cause, was wrong. The simulator passed from the third row on, since its lanes send nothing twice.
 
+Under two seeds of a hundred, the tree had already brought the joiner eleven entries, which the primary sent again. Those seconds showed no advance, so its turn ended. It now goes on from what the joiner has synced.
+
 **Cost.** A backlog has no second copy to cover a lost packet. A joiner that the primary gives up waits 2.5 s before it returns to the tree.
 
 **Test.** `TestABacklogThatWritesWaitForIsSentOnce` and `TestABacklogDoesNotTakeTheLiveLane` in `internal/lab/sim`.

@@ -28,9 +28,9 @@ func TestS12AFullThirdDiskLeavesOnceTwoAreEnough(t *testing.T) {
 
 // The log has 40 MiB, which take 21 s on the link of the only far node.
 func TestABacklogThatWritesWaitForIsSentOnce(t *testing.T) {
-	tell(t, `
+	story := `
 		cluster nodes=3 regions=2 keep=100
-		`+strings.Repeat("bulk k => confirmed\n", 40)+`
+		` + strings.Repeat("bulk k => confirmed\n", 40) + `
 		advance 10s
 		wipe c
 		advance 3s
@@ -38,7 +38,12 @@ func TestABacklogThatWritesWaitForIsSentOnce(t *testing.T) {
 		start c
 		during 15s writable=no
 		within 13s writable=yes
-	`)
+	`
+	tell(t, story)
+	const treeGetsAhead Seed = 38
+	if err := Play(story, treeGetsAhead, traceOutput(t)); err != nil {
+		t.Error(err)
+	}
 }
 
 // Between regions, that lane sends every frame twice.

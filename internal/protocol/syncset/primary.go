@@ -260,6 +260,9 @@ func (p *primary) onAck(from *peer.Peer, m *wire.Ack) {
 	if m.Synced.Position > o.synced && p.copy.AtHand(m.Synced.Position) && p.copy.Holds(m.Synced) {
 		if p.advance(&o.progress, m.Synced.Position, o.fairTrip); o.lag != current {
 			o.delay.gainedAt = p.host.Now
+			if o.sent.Position < m.Synced.Position && m.Synced.Position <= p.flushed { // The tree has sent it those.
+				o.sent = m.Synced
+			}
 		}
 		p.commit()
 	}
