@@ -19,3 +19,13 @@ The runs had two to five processors of a machine whose load was two to four time
 | `TestScan` waited until an expired key was hidden. | It waits for the clocks' tolerance, and then asks once. |
 | Two stories of recruits got an even disk. | They stay. Two of the random disk's fsyncs alone could pass their limit. |
 | `TestMatchesModel` checks trims only of a large collection. | It stays. No read uses the elements that a small one's predecessor has left. |
+
+## Stories under seeds 26 to 100
+
+CI plays each story under 25 seeds. A run of the other 75 was stopped before it had played every story. Three had failed by then.
+
+| Story | Seeds | Cause |
+|---|---|---|
+| `TestABacklogThatWritesWaitForIsSentOnce` | 38, 98 | [A real fault](bugs/awaited-copy-is-sent-again-and-again.md), which is fixed. It now passes 200. |
+| `TestS12ReadsGoOnWhileWritesWaitForAThirdDisk` | 36, 62, 80, 95 | The primary is paused with a write under way, which is [a known issue](bugs/only-the-primary-serves-a-standstill.md). The story is unchanged. |
+| `TestTwoStarvedMembersLeaveTheShardsToTheCalmOne` | 46, 51, 55, 77, 89, 91 | Under seed 46, the gap of 224 ms began before the story's mark, while a starved member still counted. The story is unchanged. |
