@@ -200,3 +200,25 @@ func (c *cluster) resumeMembers(config shard.Config) {
 		}
 	}
 }
+
+// The folders of a and b are copies, and hold a write that c has not got.
+func TestAMemberThatWasAwayRecoversBesideLongerLogsThatAreNotIntact(t *testing.T) {
+	tellOfBug(t, "resigned-member-distrusts-its-disk", `
+		cluster
+		put k=old                => confirmed
+		advance 1s
+		mute a c
+		put k=new                => pending
+		backup a b
+		rollback a b
+		was-away c
+		mend
+		start a b
+	`, "advance 5s \n within 10s writable=yes", `
+		advance 15s
+		expect a.problem~recover
+		promote
+		within 10s writable=yes
+		get primary k 0s         => new
+	`)
+}
