@@ -104,8 +104,12 @@ func (e *endpoint) dial(ctx context.Context, _ string) (net.Conn, error) {
 	return socket, nil
 }
 
-// redial has no effect unless the last dial has failed.
-func (e *endpoint) redial() { e.conn.ResetConnectBackoff() }
+// redial has no effect unless the last dial has failed. During the first, gRPC would walk a map that it is writing.
+func (e *endpoint) redial() {
+	if e.conn.GetState() == connectivity.TransientFailure {
+		e.conn.ResetConnectBackoff()
+	}
+}
 
 // keepWarm reconnects after each loss, which gRPC would put off until a call. A
 // connection counts as failing from its first failed dial until one succeeds.
