@@ -26,3 +26,4 @@ On three busy cores, the store by itself was stuck in 12 runs of 12 before, and 
 **Cost.** The file is larger by the most that those files have taken since it was made. Each is at most a 256th of the disk, and there are usually four to eight. So a disk is full some hundreds of MiB sooner, or up to about 3% if it is small. With 180 MiB written at full speed, the file took 98 to 147 MiB, against 21 to 26.
 
 **Test.** `TestTheLastRoomIsKeptForDeletes`.
+That test first allowed 5 s for the space to return. One pass takes 0.2 s, and up to 16 s under the race detector, so it now allows twelve passes.

@@ -88,9 +88,14 @@ func TestTheLastRoomIsKeptForDeletes(t *testing.T) {
 			}
 		}
 	}
-	freed := func() bool { return fs.used() < before/2 }
-	if reclaimUntil(t, s, freed); !freed() {
-		t.Errorf("three keys in four are deleted, and the files went from %d to %d bytes", before, fs.used())
+	for try := 0; fs.used() >= before/2; try++ {
+		if try == 12 {
+			t.Fatalf("three keys in four are deleted, and the files went from %d to %d bytes", before, fs.used())
+		}
+		if err := s.Reclaim(t.Context()); !volume.NoRoom(err) {
+			check(t, err)
+		}
+		time.Sleep(compactionPoll)
 	}
 }
 
