@@ -1,6 +1,6 @@
-# A killed import could not go on from the line that it had named
+# A killed import may not go on from the line that it has named
 
-Status: fixed.
+Status: open.
 
 **Found by** the tester of the fixes to backups and imports, on real processes.
 
@@ -8,8 +8,7 @@ Status: fixed.
 
 **Cause.** A run may store lines beyond the one that it names. A line that continues a collection took the key's type for a fault of the file.
 
-**Fix.** The import notes the type of each collection that it passes over. If a line continues one of those and the key is of another type, it replaces the key, as the later line then does again.
+**Tried.** A line that continued a collection which the run had passed over replaced a key of another type. Its tester showed that this also overwrote a program's write with half a collection, and ended well. So it was undone.
+What is left to try is to hold such a line back, and to fail at the end unless a later one has replaced its key.
 
-**Cost.** About 50 bytes of memory for each collection that is passed over.
-
-**Test.** `TestAnImportGoesOnWithinACollectionThatALaterLineHasReplaced`.
+**Test.** `TestAnImportGoesOnWithinACollectionThatALaterLineHasReplaced` is expected to fail.

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/sys/textfile"
@@ -41,11 +39,11 @@ func (c *Cluster) Import(ctx context.Context, r io.Reader, first Line) (Loaded, 
 	through.Store(int64(first - 1))
 	defer report(c.progress, func() string { return fmt.Sprintf("stored through line %d", through.Load()) })()
 	source := func(emit emitter) error {
-		known, skipped := expiries{}, skippedTypes{}
+		known := expiries{}
 		last, err := scanLines(textfile.NewReader(r), func(text []byte, line Line) error {
 			row, err := parseLine(text)
 			if err == nil {
-				row = skipped.note(known.carry(row, c.now()), line < first)
+				row = known.carry(row, c.now())
 			}
 			if line < first {
 				return nil
@@ -71,21 +69,6 @@ func (c *Cluster) Import(ctx context.Context, r io.Reader, first Line) (Loaded, 
 		through.Store(int64(done.Through))
 		return nil
 	})
-}
-
-// skippedTypes has those of the collections that an import has passed over and not met since, by a hash of their keys.
-type skippedTypes map[xxh3.Uint128]shard.Type
-
-func (s skippedTypes) note(it item, skipped bool) item {
-	if len(s) == 0 && !it.Type.IsCollection() {
-		return it
-	}
-	key := xxh3.Hash128(it.Key)
-	it.resumes = it.continues && s[key] == it.Type
-	if delete(s, key); skipped && it.Type.IsCollection() {
-		s[key] = it.Type
-	}
-	return it
 }
 
 // hasCollection looks through a file before any of it is stored. It finds none in a pipe, which cannot be read twice.

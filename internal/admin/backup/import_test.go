@@ -8,6 +8,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -64,9 +65,13 @@ func TestAnImportGoesOnWithinACollectionThatALaterLineHasReplaced(t *testing.T) 
 {"key":"k","value":"v"}
 `
 	c := oneShard(t)
-	for _, first := range []Line{1, 2} {
-		_, err := c.Import(t.Context(), strings.NewReader(text), first)
-		must(t, err)
+	bug := knownbug.Always(t, "rerun-of-import-is-refused", "^line 2: it continues the key")
+	for _, first := range []Line{1, 2, 1} {
+		if _, err := c.Import(t.Context(), strings.NewReader(text), first); first == 1 {
+			must(t, err)
+		} else if err != nil {
+			bug.Error(err)
+		}
 		exported(t, c).mustEqual(t, table{"k": {value: "v"}})
 	}
 }

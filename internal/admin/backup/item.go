@@ -23,8 +23,6 @@ type item struct {
 	members []collection.Member
 	// continues says that it adds to the key's collection. Any other item replaces its key.
 	continues bool
-	// resumes says that it continues a line which an earlier run has stored. That run may have stored later lines too.
-	resumes bool
 }
 
 // memberCost is about what a member adds to a log. A sorted set logs each twice.

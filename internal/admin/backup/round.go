@@ -39,9 +39,6 @@ func (r *round) merge(stored keyTypes, distinct bool) (kept Loaded, _ error) {
 		if repeated {
 			had, exists = r.rows[i].Type, true
 		}
-		if row.resumes && exists && row.Type != had { // A later line has replaced the key, and will again.
-			row.continues = false
-		}
 		switch {
 		case row.continues && exists && row.Type != had:
 			return kept, fmt.Errorf("line %d: it continues the key %.100q, which is of another type", r.lines[n], row.Key)
