@@ -32,6 +32,8 @@ A primary takes no sending time that lies in its own future, or one poor reading
 Only [the one for TLS](bugs/tls-half-close-is-refused.md) became needless. [A gateway's own order](gateway-hang-ups.md) has no grace, covers hang-ups that look like a half-close, and holds below level 4.
 The rules for writes that have yet to start decide whether a client still waits, which a postmark takes as given. Brief attempts also bound a late write to a key that nobody has written since.
 
+The trip that a postmark allows for is at most what the quickest write on its connection has taken. Going by the readings of the clock alone kept a queue at the start as 0.3 s more of grace, and a tester lost six keys of six to that.
+
 ## Plain commands
 
 `redis-benchmark -t set,get,zadd -n 150000 -r 10000 -d 200` ran against `cascade dev --nodes 5` on a quiet machine of 32 cores. `c8817e44` and `8f5b2a79` took turns, three runs each.

@@ -39,6 +39,7 @@ type nodeClock struct {
 	older, newer sample // For reads, whose proofs must be from after the sample in use.
 	// trip is the round trip with no queue. It is zero until the second sample, since one alone may have met a pause.
 	trip     time.Duration
+	quickest time.Duration // Of the confirmed writes, or zero.
 	lastRead shard.Instant
 	// steadySince is the first sample's time, or that of the last to show that our own
 	// clock had stopped. A deadline from before it cannot be translated (W4).

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -48,5 +49,6 @@ func (k *nodeClock) usualTrip(distance time.Duration) time.Duration {
 	if k.trip == 0 {
 		return 0
 	}
-	return max(k.trip, min(distance, k.least.trip(), k.best.trip()))
+	trip := max(k.trip, min(distance, k.least.trip(), k.best.trip()))
+	return min(trip, cmp.Or(k.quickest, trip)) // Every sample may have met a queue.
 }

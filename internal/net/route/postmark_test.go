@@ -144,3 +144,21 @@ func TestATableThatOverstatesADistanceAddsNoGrace(t *testing.T) {
 		k.observe(near)
 	}
 }
+
+func TestAQueueAtAConnectionsStartAddsNoLastingGrace(t *testing.T) {
+	r := newFakeCluster(t).dial(t, Options{})
+	usualTrip := func(node shard.NodeID, change func(*nodeClock)) time.Duration {
+		r.mu.Lock()
+		defer r.unlock()
+		k := &r.peers[node].conn.clock
+		change(k)
+		return k.usualTrip(0)
+	}
+	way := through(t, r)
+	usualTrip(way, func(k *nodeClock) { k.trip = time.Hour })
+	began := time.Now()
+	must(t, r, put("k"))
+	if trip := usualTrip(way, func(*nodeClock) {}); trip > time.Since(began) {
+		t.Errorf("after a quick write, the usual trip is %v", trip)
+	}
+}

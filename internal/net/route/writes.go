@@ -55,7 +55,9 @@ func (r *Router) sendWrite(c *call, now shard.Instant) {
 func (r *Router) timeWrite(c *call, p *peer, now shard.Instant) {
 	const forwarderWeight, clientWeight = 64, 4
 	n, trip := p.conn, r.trip(c, p)
-	excess := now.Sub(c.began) - trip
+	took := now.Sub(c.began)
+	n.clock.quickest = min(took, cmp.Or(n.clock.quickest, took))
+	excess := took - trip
 	if !r.opts.Forwarder {
 		if r.earnDirect(c, excess); !c.setBack {
 			n.excess += (min(excess, troubledAfter) - n.excess) / clientWeight

@@ -46,6 +46,9 @@ func TestWhatAPrimaryCannotKnowCountsAsALaterWrite(t *testing.T) {
 			t.Fatalf("%d other keys have pushed the later write out", i)
 		}
 	}
+	if m.Admit(posted(shard.OpPut, "a", 10), 30, 0) {
+		t.Error("other keys have pushed the later write out")
+	}
 	if kept := len(m.older.sent) + len(m.newer.sent); m.forgotten == 0 || kept > 2*keptScopes {
 		t.Errorf("it keeps %d scopes", kept)
 	}
