@@ -47,5 +47,12 @@ func (f *Folder) IntentFile(saved Intents) *IntentFile {
 // Save replaces the intents of some shards durably.
 func (i *IntentFile) Save(changed Intents) error {
 	i.table.update(changed)
-	return i.folder.save(intentsName, i.table.text(), new([]byte))
+	text := i.table.text()
+	if err := i.folder.noteSavingIntents(text); err != nil {
+		return err
+	}
+	if err := i.folder.save(intentsName, text, new([]byte)); err != nil {
+		return err
+	}
+	return i.folder.noteSavedIntents()
 }

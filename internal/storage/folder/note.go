@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -33,14 +35,25 @@ type noteHead struct {
 	First, Previous, Last shard.BootID
 	Folder                identity
 	Self                  identity // A copy of a note may be out of date, and has another.
+	// Intents is of the last file that was saved, and NextIntents of one that may be taking its place (S10).
+	Intents, NextIntents intentsDigest
 	// Presence shows a machine that was resumed from a snapshot, which takes the note back with the disk (S19).
 	Presence clock.Presence
 }
+
+// intentsDigest stands for the contents of the file of intents. A missing or damaged one counts as empty.
+type intentsDigest uint64
+
+func digestIntents(text []byte) intentsDigest { return intentsDigest(xxh3.Hash(text)) }
 
 // OpenNote compares a log that has just been opened, and ended at a mark, with the folder's note.
 // The call comes before NewBoot. If the folder has gone back, its boots are erased, and Distrusted says so.
 // Where no note can be kept, missing says why. That is safe, since Whole then vouches for nothing.
 func (f *Folder) OpenNote(end replica.Mark, now clock.Presence) (missing, err error) {
+	text, err := f.readOptional(intentsName, maxIntentsBytes)
+	if err != nil {
+		return nil, f.explain(err)
+	}
 	file, head, missing := f.claimNote()
 	if missing != nil {
 		return missing, nil
@@ -55,7 +68,11 @@ func (f *Folder) OpenNote(end replica.Mark, now clock.Presence) (missing, err er
 	if last := f.lastBoot(); last != head.Last && last != head.Previous || !f.Verified(head.First) || !now.Continues(head.Presence) {
 		head.First = 0
 	}
-	head.Synced, head.Presence = end, now
+	intents := digestIntents(text)
+	if intents != head.Intents && intents != head.NextIntents {
+		head.First = 0
+	}
+	head.Synced, head.Presence, head.Intents, head.NextIntents = end, now, intents, intents
 	f.note.mu.Lock()
 	defer f.note.mu.Unlock()
 	f.note.file, f.note.noteHead = file, head
@@ -100,17 +117,31 @@ func (f *Folder) NoteSynced(mark replica.Mark) error {
 
 // NotePresence records that the machine has lost nothing up to this Presence. With the zero one, the note proves nothing to the next run.
 func (f *Folder) NotePresence(p clock.Presence) error {
-	n := &f.note
+	return f.note.change(func(head *noteHead) { head.Presence = p })
+}
+
+// noteSavingIntents comes before the file is replaced, so that a kill leaves the proof with either one.
+func (f *Folder) noteSavingIntents(text []byte) error {
+	next := digestIntents(text)
+	return f.note.change(func(head *noteHead) { head.NextIntents = next })
+}
+
+// noteSavedIntents comes before the node testifies to them.
+func (f *Folder) noteSavedIntents() error {
+	return f.note.change(func(head *noteHead) { head.Intents = head.NextIntents })
+}
+
+func (n *note) change(edit func(*noteHead)) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.file == nil {
 		return nil
 	}
-	n.Presence = p
+	edit(&n.noteHead)
 	return n.save()
 }
 
-// Whole reports that the machine has run on since a boot, and that the log has all that was synced from then on.
+// Whole reports that the machine has run on since a boot, and that the folder has all entries and intents that were synced from then on.
 func (f *Folder) Whole(boot shard.BootID) bool {
 	f.note.mu.Lock()
 	first := f.note.First
@@ -131,7 +162,7 @@ func (n *note) save() error {
 	var head [noteHeadBytes]byte
 	for i, field := range [...]uint64{
 		uint64(n.Synced), uint64(n.First), uint64(n.Previous), uint64(n.Last), uint64(n.Folder), uint64(n.Self),
-		uint64(n.Presence.WallLead), uint64(n.Presence.Resumes),
+		uint64(n.Intents), uint64(n.NextIntents), uint64(n.Presence.WallLead), uint64(n.Presence.Resumes),
 	} {
 		binary.LittleEndian.PutUint64(head[8*i:], field)
 	}
@@ -141,7 +172,7 @@ func (n *note) save() error {
 	return nil
 }
 
-const noteHeadBytes = 64
+const noteHeadBytes = 80
 
 // close leaves the note for the next run.
 func (n *note) close() error {

@@ -116,6 +116,35 @@ func TestANoteProvesNothingAcrossAGap(t *testing.T) {
 	}
 }
 
+// A witness saves an intent without a write to its log, so the log's end cannot show that one is gone.
+func TestANoteCoversTheIntents(t *testing.T) {
+	for name, c := range map[string]struct {
+		then  func(f *Folder, older []byte) error
+		whole bool
+	}{
+		"the last":             {func(*Folder, []byte) error { return nil }, true},
+		"a kill before a save": {func(f *Folder, _ []byte) error { return f.noteSavingIntents([]byte("{}")) }, true},
+		"a kill after a save": {func(f *Folder, _ []byte) error {
+			return errors.Join(f.noteSavingIntents([]byte("{}")), f.save(intentsName, []byte("{}"), new([]byte)))
+		}, true},
+		"an older file":         {func(f *Folder, older []byte) error { return os.WriteFile(f.path(intentsName), older, 0o600) }, false},
+		"from before the first": {func(f *Folder, _ []byte) error { return os.Remove(f.path(intentsName)) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := ownNotePlace(t)
+			f, first := startNoted(t, dir, 100)
+			file := f.IntentFile(nil)
+			must(t, file.Save(Intents{0: {Epoch: 1}}))
+			older, err := os.ReadFile(f.path(intentsName))
+			must(t, errors.Join(err, file.Save(Intents{0: {Epoch: 1, Nodes: []shard.NodeID{"n2"}}}), c.then(f, older), f.Close()))
+			second := runUntil(t, dir, 100, 100)
+			if f, _ = startNoted(t, dir, 100); f.Whole(first) != c.whole || !f.Verified(first) || !f.Whole(second) {
+				t.Errorf("first: whole %t, verified %t; second: whole %t", f.Whole(first), f.Verified(first), f.Whole(second))
+			}
+		})
+	}
+}
+
 func TestANoteProvesNothingOnAMachineThatWasAway(t *testing.T) {
 	for noted, whole := range map[clock.Presence]bool{
 		{WallLead: present.WallLead - time.Second, Resumes: 1}: true,

@@ -16,7 +16,7 @@ import (
 )
 
 // noteSuffix names the format too. A program ignores the notes of any other.
-const noteSuffix = ".note2"
+const noteSuffix = ".note3"
 
 // podGroupMode is what a kubelet makes of a private folder, each time that it sets up a volume for a pod's fsGroup.
 const podGroupMode = os.ModeDir | os.ModeSetgid | 0o770
