@@ -1,6 +1,6 @@
 # Two hosts served no reads if their primary died with a write under way
 
-Status: fixed on the primary, for the reads that those writes cannot change.
+Status: fixed, for the reads that those writes cannot change.
 
 **Found by** the fix for [showing an unconfirmed write](read-shows-write-on-two-disks.md), as its price.
 
@@ -16,6 +16,6 @@ Status: fixed on the primary, for the reads that those writes cannot change.
 
 **Fix.** Once both members have synced the start entry, no later primary discards anything before it. A key that the inherited writes leave alone has the same row there as in the state. So each round gives a *standstill*: that position, a date and those writes' keys. The primary answers gets, queries and scans of a tag from it. Nothing commits or is applied, so no path can show the writes. No message has changed.
 
-**What stays refused.** A read of one of those keys, or a scan of its tag. The dead primary confirmed the write in one run and not in another, and the two hosts see the same in both, so either answer breaks P2 or P4. Feeds, listings of all keys and backups meet those writes too. A key that expires meanwhile is refused, as on any shard that cannot commit. Other copies refuse, so their clients go on to the primary, which [fails in a large group](only-the-primary-serves-a-standstill.md).
+**What stays refused.** A read of one of those keys, or a scan of its tag. The dead primary confirmed the write in one run and not in another, and the two hosts see the same in both, so either answer breaks P2 or P4. Feeds, listings of all keys and backups meet those writes too. A key that expires meanwhile is refused, as on any shard that cannot commit. A [later fix](only-the-primary-serves-a-standstill.md) lets the secondary serve the same reads.
 
 **Tests.** `TestTwoHostsServeTheKeysThatAnInheritedWriteLeavesAlone`, `TestAStandstillServesOnlyWhatItsWritesLeaveAlone` and `TestRandomStandstills`.

@@ -238,6 +238,7 @@ func TestTwoStarvedMembersLeaveTheShardsToTheCalmOne(t *testing.T) {
 		during 35s primary=a
 		within 10s primary=b writable=yes
 		within 30s a,c.member=no size=3
+		within 200ms silence<2ms   # This gap began while a starved node was a member.
 		mark
 		during 10s primary=b
 		expect gap<200ms

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -49,9 +48,17 @@ func TestTwoHostsServeTheKeysThatAnInheritedWriteLeavesAlone(t *testing.T) {
 }
 
 func TestBothOfTwoHostsServeTheKeysThatAnInheritedWriteLeavesAlone(t *testing.T) {
-	bug := knownbug.Always(t, "only-the-primary-serves-a-standstill", `the result is "STALE"`)
-	tell(t, inheritedOnTwoDisks)
-	playSeeds(bug, inheritedOnTwoDisks+"get c other 0s => old")
+	tell(t, inheritedOnTwoDisks+`
+		get c other 0s        => old
+		advance 1s
+		during 10s b,c.refuses=inherited
+		get c other           => old
+		cut c *
+		get c other 0s        => STALE
+		advance 5s
+		get c other           => STALE
+		settle
+	`)
 }
 
 // The two members take turns, since each might do better with the third host.

@@ -174,6 +174,7 @@ func TestS12AShortLossOfTwoHostsCostsNoDisk(t *testing.T) {
 	}
 }
 
+// A primary may stop with a write under way. Its keys can then be neither shown nor hidden (P2, P4).
 func TestS12ReadsGoOnWhileWritesWaitForAThirdDisk(t *testing.T) {
 	for _, member := range []string{"a", "c"} {
 		t.Run(member, func(t *testing.T) {
@@ -182,7 +183,7 @@ func TestS12ReadsGoOnWhileWritesWaitForAThirdDisk(t *testing.T) {
 				load 20ms
 				pause `+member+`,f1,f2,f3
 				advance 1s
-				during 12s writable=no b.serving=yes
+				during 12s writable=no `+yesNo(member == "a", "b,c.refuses!=all", "b.serving=yes")+`
 				expect primary.problem~third primary.problem~remove
 				resume f1
 				within 3s size=3 writable=yes

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"reflect"
+	"slices"
 
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
@@ -45,4 +46,20 @@ func (t *truth) checkSettled(committed shard.Point) {
 func (p *process) spares(r *read) bool {
 	s := p.standstills[r.shard]
 	return s != nil && r.key != nil && !s.Changed.HasKey(r.key) && r.Judge(s.Through.Position, s.Date, p.now()) == freshness.Fresh
+}
+
+// refusedKeys says of which keys a copy refuses reads: "none", "all", or those of the "inherited" writes.
+func (n *node) refusedKeys(id shard.ID) string {
+	status, s := n.status(id), n.process.standstills[id]
+	if status.Serving {
+		return "none"
+	}
+	if s == nil || n.process.now().Sub(s.Date.At) > shard.MaxAge {
+		return "all"
+	}
+	inherited := slices.DeleteFunc(slices.Clone(n.disk.logs[id].entries), func(e shard.Entry) bool {
+		return e.Position <= status.Committed.Position || e.Epoch >= s.Through.Epoch
+	})
+	changed := shard.ChangesOf(inherited)
+	return yesNo(reflect.DeepEqual(s.Changed, changed) && !reflect.DeepEqual(changed, shard.ChangesOf(nil)), "inherited", "all")
 }

@@ -140,6 +140,8 @@ func (s *story) fact(name string) string {
 		return strconv.Itoa(s.network.frames - s.marked.frames)
 	case "probes":
 		return strconv.Itoa(s.network.probes)
+	case "silence": // Since the last confirmation.
+		return s.now.sub(s.load.confirmedAt[0]).String()
 	case "gap":
 		return s.load.longestGap().String()
 	}
@@ -177,6 +179,8 @@ func (s *story) nodeFact(n *node, name string) string {
 		return nameList(n.disk.intents[0].Roster.Nodes)
 	case "serving":
 		return yesNo(n.status(0).Serving, "yes", "no")
+	case "refuses":
+		return n.refusedKeys(0)
 	case "resting": // How many of its copies do.
 		return strconv.Itoa(n.process.core.Resting())
 	case "fresh": // How many of its copies serve.

@@ -31,6 +31,7 @@ type Copy struct {
 	shared *freshness.Proof // Set while it rests.
 
 	standstill *Standstill
+	unapplied  unapplied // As of the last one that it was offered.
 
 	need Need // Of the last snapshot.
 

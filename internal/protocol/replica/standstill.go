@@ -5,7 +5,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// Standstill is a primary's proof while it has too few disks to commit the writes that it has inherited (S12).
+// Standstill is a member's proof while its primary has too few disks to commit the writes that it has inherited (S12).
 // It serves only the reads that those leave alone. It is never changed in place.
 type Standstill struct {
 	// Through is on every member's disk, so no later primary discards it. Nothing had committed after it by Date.
@@ -14,10 +14,31 @@ type Standstill struct {
 	Changed shard.Changes // By the entries up to Through that are not applied.
 }
 
-// StandStill takes a newer Standstill.
-func (c *Copy) StandStill(s *Standstill) {
-	c.standstill = s
-	c.Touch()
+// unapplied is what the entries after one position change, up to a point.
+type unapplied struct {
+	after   shard.Position
+	through shard.Point
+	changed shard.Changes
+	lock    bool // One takes or frees the lock of a restore.
+}
+
+// StandStill gives the copy a Standstill, if it is newer than the last and the log has its point.
+func (c *Copy) StandStill(through shard.Point, date freshness.Date) {
+	if last := c.standstill; last != nil && (date.Before(last.Date) || through.Position < last.Through.Position) {
+		return
+	}
+	if date.Anchor == 0 || c.Frozen() || through.Position <= c.applied || !c.Holds(through) {
+		return
+	}
+	u := &c.unapplied
+	if u.after != c.applied || u.through != through {
+		changed := shard.ChangesOf(c.After(c.applied)[:through.Position-c.applied])
+		*u = unapplied{c.applied, through, changed, changed.HasKey(shard.RestoreLock(c.ID, c.host.Layout.Shards()))}
+	}
+	if !u.lock { // Whether any read is allowed would rest on that write.
+		c.standstill = &Standstill{Through: through, Date: date, Changed: u.changed}
+		c.Touch()
+	}
 }
 
 // ServesStandstill reports that the copy has a Standstill which is young enough for a read.
@@ -32,7 +53,7 @@ func (c *Copy) publishStandstill() {
 		return
 	}
 	if c.applied >= s.Through.Position || c.Frozen() || s.Date.Anchor < c.host.SteadySince() {
-		c.standstill = nil
+		c.standstill, c.unapplied = nil, unapplied{}
 	}
 	c.host.Observer.StandsStill(c.ID, c.standstill)
 }

@@ -24,12 +24,10 @@ type primary struct {
 	roundDue  bool
 	roundEnd  shard.Instant // Of the last round that it ended.
 	provenAt  shard.Instant // Of the last proof sent.
+	stoodAt   shard.Instant // Of the last round that gave a standstill.
 	relief    relief
 	renewal   renewal
 	watermark watermark
-
-	standstill  *replica.Standstill // The last.
-	lockChanges bool                // An inherited write takes or frees the lock of a restore.
 
 	writes
 	roster

@@ -217,6 +217,8 @@ func (s *Set) Handle(from *peer.Peer, m wire.Message) bool {
 		s.onHandover(from, m)
 	case *wire.Yield:
 		s.onYield(from, m)
+	case *wire.Standstill:
+		s.onStandstill(from, m)
 	case *wire.Inquiry:
 		s.onInquiry(from, m)
 	case *wire.Report:

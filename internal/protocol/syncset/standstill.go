@@ -4,8 +4,9 @@ import (
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
-	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // Two disks commit no inherited write, since readers would see it while its writer is refused (S12). But once both
@@ -13,21 +14,20 @@ import (
 
 // proveStandstill ends a round of a primary that has not started.
 func (p *primary) proveStandstill(at shard.Instant) {
-	last := p.standstill
-	if at == 0 || last != nil && at <= last.Date.Anchor || !p.settledOnTwoDisks() {
+	if at <= p.stoodAt || !p.settledOnTwoDisks() {
 		return
 	}
-	next := replica.Standstill{Through: p.start, Date: freshness.ProofOfRound(at, p.start).Date}
-	if last != nil {
-		next.Changed = last.Changed
-	} else {
-		applied := p.copy.Applied()
-		next.Changed = shard.ChangesOf(p.copy.After(applied)[:p.start.Position-applied])
-		p.lockChanges = next.Changed.HasKey(shard.RestoreLock(p.copy.ID, p.host.Layout.Shards()))
+	p.stoodAt = at
+	p.copy.StandStill(p.start, freshness.Date{Anchor: at, At: at})
+	for _, o := range p.others {
+		if o.stage == listed && p.host.Level >= shard.Level4 {
+			o.peer.Send(wire.Live, p.copy.ID, &wire.Standstill{Through: p.start, Anchor: at, Certain: at})
+		}
 	}
-	if p.standstill = &next; !p.lockChanges { // Whether any read is allowed would rest on that write.
-		p.copy.StandStill(&next)
-	}
+}
+
+func (s *Set) onStandstill(from *peer.Peer, m *wire.Standstill) {
+	s.copy.StandStill(m.Through, from.Date(freshness.Date{Anchor: m.Anchor, At: m.Certain}))
 }
 
 // settledOnTwoDisks reports that only an inherited write keeps the start entry from committing.
@@ -39,5 +39,5 @@ func (p *primary) settledOnTwoDisks() bool {
 
 // StandsStill reports that this node leads, and that its rounds give no proof but a replica.Standstill.
 func (s *Set) StandsStill() bool {
-	return s.Leads() && s.primary.standstill != nil && !s.primary.started()
+	return s.Leads() && s.primary.stoodAt != 0 && !s.primary.started()
 }
