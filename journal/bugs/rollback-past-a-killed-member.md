@@ -24,7 +24,7 @@ A new mixture of faults then lost writes in three more ways, and each is closed.
 
 **Cost.** In a group of under ten, these now wait for a silent node, if the store has restarted before the listed runs could vouch: two rebooted members of three, or a rebooted one beside a silent one. In a group of under six, one rebooted node is enough, if it or the silent one is a member. So on three machines that also run the store, two that lose power must both return. `cascade status` says so. No single failure waits. The first swap after a member has restarted reads the store once more.
 
-**What is left.** If no disk shows the forgotten epoch, the recovery [lists the evicted member for a moment](recovery-lists-an-evicted-member.md).
+**What was left.** If no disk showed the forgotten epoch, the recovery [listed the evicted member for a moment](recovery-lists-an-evicted-member.md).
 
 **Gain.** A restart of the store that the listed runs outlived [no longer makes a recovery wait](power-loss-waits-for-a-dead-follower.md).
 

@@ -88,32 +88,6 @@ func TestMembersThatAreAllResumedGoOnInTheirOldEpoch(t *testing.T) {
 	`)
 }
 
-// No disk shows the forgotten epoch, and the evicted member cannot reach the store to fetch the write and recover first.
-func TestARecoveryListsNoMemberThatAForgottenSwapEvicted(t *testing.T) {
-	tellOfLoss(t, knownbug.Always(t, "recovery-lists-an-evicted-member", "c is an intact member"), `
-		cluster nodes=4
-		backup a b
-		store parks
-		cut-store f1
-		drop * f1 Announce
-		kill c
-		within 3s parked=yes
-		put k=new                => pending
-		mute * f1
-		store up
-		advance 50ms
-		answer k=new             => confirmed
-		crash a b f1
-		rollback-silently a b
-		restart-store 1
-		mend
-		cut-store c
-	`, `
-		start *
-		advance 10s
-	`)
-}
-
 // The store is resumed from its memory too soon for a clock to show it. A recorded restart must do no harm.
 func TestAStoreThatGoesBackUnnoticedGivesAnEpochOutTwice(t *testing.T) {
 	const (

@@ -62,7 +62,7 @@ func TestS10ARecoveryHeedsAJoinersLongerLog(t *testing.T) {
 		mute * f1
 		store up
 		advance 50ms
-		answer k=new             => confirmed
+		answer k=new             => pending
 		crash a b f1
 		rollback-silently a b
 		restart-store 1
@@ -89,7 +89,7 @@ func TestS10AnEvictedMemberFetchesAJoinersLongerLog(t *testing.T) {
 				mute * f1
 				store up
 				advance 50ms
-				answer k=new             => confirmed
+				answer k=new             => pending
 				crash a b f1
 				rollback-silently a b
 				restart-store 1
@@ -101,6 +101,55 @@ func TestS10AnEvictedMemberFetchesAJoinersLongerLog(t *testing.T) {
 			`)
 		})
 	}
+}
+
+// No disk shows the forgotten epoch, and the evicted member cannot reach the store to fetch the write and recover first.
+// It is listed again, so the write must not have committed.
+func TestARecoveryListsNoMemberThatAForgottenSwapEvicted(t *testing.T) {
+	tell(t, `
+		cluster nodes=4
+		backup a b
+		store parks
+		cut-store f1
+		drop * f1 Announce
+		kill c
+		within 3s parked=yes
+		put k=new                => pending
+		mute * f1
+		store up
+		advance 50ms
+		crash a b f1
+		rollback-silently a b
+		restart-store 1
+		mend
+		cut-store c
+		start *
+		within 10s writable=yes
+	`)
+}
+
+// The write is confirmed once f1 has an entry of the new epoch, which then exposes the store.
+func TestS10AWriteThatWaitedForAnEvictionLeavesThatEpochOnEveryMember(t *testing.T) {
+	tell(t, `
+		cluster nodes=4
+		backup a b
+		store parks
+		cut-store f1
+		drop * f1 Announce
+		kill c
+		within 3s parked=yes
+		put k=new                => pending
+		store up
+		advance 50ms
+		answer k=new             => confirmed
+		crash a b f1
+		rollback-silently a b
+		restart-store 1
+		mend
+		start *
+		during 10s a,b,c.serving=no
+		log f1                   => k=new
+	`)
 }
 
 func TestS10ALossOfPowerDuringAJoinNeedsNoOperator(t *testing.T) {

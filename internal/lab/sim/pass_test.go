@@ -55,7 +55,7 @@ func (c *cluster) silenceAWinner(config shard.Config) {
 	c.after(c.upTo(temptFor), pick(c.rng, c.network.healAll, winner.kill, func() {}))
 }
 
-// The primary commits on the acknowledgements that it has, so nobody hears of the epoch in which c lost its seat.
+// Nobody but the primary hears of the epoch in which c lost its seat.
 func TestS10ADroppedMemberPassesNobodyOver(t *testing.T) {
 	tell(t, `
 		cluster nodes=6
@@ -68,7 +68,7 @@ func TestS10ADroppedMemberPassesNobodyOver(t *testing.T) {
 		mute a *
 		store up
 		advance 50ms
-		answer k=new             => confirmed
+		answer k=new             => pending
 		crash a
 		restart-store 1
 		mend

@@ -179,21 +179,3 @@ func ledBy(members []shard.Member, node shard.NodeID) bool {
 func (s *Set) unwitnessed() bool {
 	return s.proposing() && s.host.Now.Sub(s.declaration.since) > recoveryGrace
 }
-
-// rememberEpoch saves an epoch that has no start entry. What commits in it may be entries
-// of an earlier one, and after a restart nothing else would show that it took effect.
-func (s *Set) rememberEpoch() {
-	epoch, unmarked := s.copy.Config().Epoch, s.term.since < s.adoptedAt
-	if s.primary != nil {
-		unmarked = s.primary.start.Epoch < epoch
-	}
-	if unmarked && s.testimonies.intent.Epoch < epoch {
-		s.saveIntent(shard.Intent{Epoch: epoch})
-	}
-}
-
-// remembersEpoch reports that, once the primary commits, its disk will show the last epoch that
-// dropped a member. What a later one commits is on every member of that one too.
-func (p *primary) remembersEpoch() bool {
-	return max(p.start.Epoch, p.testimonies.saved) >= p.droppedIn
-}

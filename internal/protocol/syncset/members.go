@@ -32,15 +32,16 @@ func (f fault) String() string {
 
 // roster is a primary's state for changing its sync set.
 type roster struct {
-	droppedIn      shard.Epoch // The last whose config dropped a member (S10).
-	hosts          int         // How many the members are on.
-	confined       bool        // The members are all in one region, and should not be.
-	needsFar       bool        // It commits nothing while they are (S12).
-	needsThird     bool        // It confirms nothing on two disks (S12).
-	inheritedLoad  bool        // Its predecessor was busy, and it has yet to show that it can keep up.
-	inheritedStall bool        // Its predecessor made no progress, and offered it the shard.
-	inheritedLoss  bool        // Its predecessor was slow, and it has yet to show that its own links are sound.
-	inheritedWrite bool        // Its predecessor may or may not have confirmed one in its log.
+	droppedIn      shard.Epoch    // The last whose config dropped a member (S10).
+	droppedAt      shard.Position // Where the log ended then.
+	hosts          int            // How many the members are on.
+	confined       bool           // The members are all in one region, and should not be.
+	needsFar       bool           // It commits nothing while they are (S12).
+	needsThird     bool           // It confirms nothing on two disks (S12).
+	inheritedLoad  bool           // Its predecessor was busy, and it has yet to show that it can keep up.
+	inheritedStall bool           // Its predecessor made no progress, and offered it the shard.
+	inheritedLoss  bool           // Its predecessor was slow, and it has yet to show that its own links are sound.
+	inheritedWrite bool           // Its predecessor may or may not have confirmed one in its log.
 	search         search
 	course         course
 	dismissals     map[shard.NodeID]shard.Instant
@@ -212,7 +213,7 @@ func (p *primary) reconfigure() {
 			o.stage = listed
 		case o.stage == listed:
 			p.evicted(o)
-			p.droppedIn = config.Epoch
+			p.droppedIn, p.droppedAt = config.Epoch, c.Last().Position
 			return true
 		case o.stage == proposed:
 			o.stage = counted

@@ -321,7 +321,7 @@ func (p *primary) commit() {
 			floor = min(floor, o.synced)
 		}
 	}
-	if floor < p.start.Position || floor <= p.copy.Committed().Position || !p.remembersEpoch() {
+	if floor = p.shownUpTo(floor); floor < p.start.Position || floor <= p.copy.Committed().Position || !p.remembersEpoch() {
 		return
 	}
 	first := !p.started()

@@ -155,6 +155,7 @@ func (s *Set) Review() {
 	case config.Primary() != s.host.Self:
 		s.reviewPrimary()
 	case s.primary != nil:
+		s.primary.markDrop()
 		s.primary.reviewMembers()
 		s.primary.reviewRenewal()
 		s.primary.reviewWitnesses()
