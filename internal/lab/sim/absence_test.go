@@ -203,7 +203,7 @@ func (c *cluster) resumeMembers(config shard.Config) {
 
 // The folders of a and b are copies, and hold a write that c has not got.
 func TestAMemberThatWasAwayRecoversBesideLongerLogsThatAreNotIntact(t *testing.T) {
-	tellOfBug(t, "resigned-member-distrusts-its-disk", `
+	tell(t, `
 		cluster
 		put k=old                => confirmed
 		advance 1s
@@ -214,11 +214,8 @@ func TestAMemberThatWasAwayRecoversBesideLongerLogsThatAreNotIntact(t *testing.T
 		was-away c
 		mend
 		start a b
-	`, "advance 5s \n within 10s writable=yes", `
-		advance 15s
-		expect a.problem~recover
-		promote
-		within 10s writable=yes
+		advance 5s
+		within 10s writable=yes generation=0
 		get primary k 0s         => new
 	`)
 }

@@ -65,6 +65,14 @@ func (s *Set) lacked(config shard.Config) bool {
 	return s.testimonies.intent.Lacked >= config.Epoch
 }
 
+// noteOwnLog keeps a member's own commits from counting against it once it draws a new boot. What it is fed
+// after an absence does count, since a resumed member may get only a part of what it lacks.
+func (s *Set) noteOwnLog() {
+	if s.copy.IsMember() && !s.outdated() && !s.unsure() {
+		s.testimonies.found = s.copy.Last()
+	}
+}
+
 // lastIn returns how far the log counts in a recovery. A disk that has gone back may have
 // been written past the commits that it lacks.
 func (s *Set) lastIn(config shard.Config) shard.Point {

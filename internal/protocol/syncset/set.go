@@ -74,6 +74,7 @@ func (n *Node) New(c *replica.Copy, provenBy shard.BootID) *Set {
 func (s *Set) Reconfigure() {
 	config := s.copy.Config()
 	s.adoptedAt, s.proposal, s.rejoins = s.host.Now, nil, 0
+	s.noteOwnLog()
 	s.settleEnlistment()
 	s.noteEvictions()
 	s.regions = comparison{}
@@ -339,6 +340,7 @@ type unsynced struct {
 
 // sync asks for the log to become durable up to a point that it holds.
 func (s *Set) sync(p shard.Point) {
+	s.noteOwnLog()
 	s.disk.waiting = append(s.disk.waiting, unsynced{s.host.Log.End(), p})
 	s.node.wantSync, s.node.memberSyncAt = true, s.host.Now
 	if !s.disk.listed {

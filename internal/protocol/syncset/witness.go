@@ -12,7 +12,7 @@ import (
 // testimonies is what a copy says as a witness, and what it has heard from others.
 type testimonies struct {
 	intent  shard.Intent // Saved, or on its way to the disk.
-	found   shard.Point  // Where the log ended when the copy was opened.
+	found   shard.Point  // Where the log ended when the copy was opened, or last was a member's with no doubt of it.
 	saved   shard.Epoch  // Of the one on the disk.
 	waiting []asker      // For the disk.
 	heard   map[shard.NodeID]wire.Deposition
