@@ -376,7 +376,7 @@ func (p *primary) problem() string {
 	if p.sealed() {
 		return "it waits for the control store to start a new generation for a restore"
 	}
-	if !p.started() || p.blocked() {
+	if !p.started() || p.blocked() || p.copy.Committed().Position < p.droppedAt {
 		return "it waits for its members to acknowledge"
 	}
 	if p.receipts == nil {
