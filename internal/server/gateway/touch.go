@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -25,7 +26,8 @@ const (
 )
 
 // touch tells whether a gateway is cut off together with the nodes that still answer it. That is so if it can read no shard
-// and hears nothing from further away. The first alone may be an outage, in which no other gateway would do better.
+// and hears nothing from further away, or only a minority that has lost the control store too. The first alone may be an
+// outage, in which no other gateway would do better.
 type touch struct {
 	router resp.Router
 	layout func() *placement.Layout
@@ -58,27 +60,38 @@ func (t *touch) reads(ctx context.Context, id shard.ID) bool {
 	return true
 }
 
-// searches reports whether another shard can be read, or an outsider's machine answers, if only to refuse the connection.
+// searches reports whether another shard can be read, or enough outsiders' machines answer, if only to refuse the connection.
 func (t *touch) searches(ctx context.Context) bool {
 	var asking sync.WaitGroup
-	var found atomic.Bool
-	try := func(succeeds func() bool) { asking.Go(func() { found.CompareAndSwap(false, succeeds()) }) }
+	var readable atomic.Bool
+	var heard, silent atomic.Int32
 	askTime := func(node shard.NodeID) route.Result {
 		return t.router.Do(ctx, &wire.Request{Verb: wire.Time, Shard: shard.ID(t.readable.Load())}, route.Plan{Node: node, Timeout: touchTimeout})
 	}
 	layout := t.layout()
 	for _, id := range sample(rand.Perm(layout.Shards())) {
-		try(func() bool { return t.reads(ctx, shard.ID(id)) })
+		asking.Go(func() { readable.CompareAndSwap(false, t.reads(ctx, shard.ID(id))) })
 	}
-	outsiders := t.outsiders(layout, askTime("").Node)
-	for _, n := range sample(outsiders) {
-		try(func() bool {
-			err := askTime(n.ID).Err
-			return err == nil || errors.Is(err, syscall.ECONNREFUSED)
+	beside := askTime("").Node
+	for _, n := range sample(t.outsiders(layout, beside)) {
+		asking.Go(func() {
+			if err := askTime(n.ID).Err; err == nil || errors.Is(err, syscall.ECONNREFUSED) {
+				heard.Add(1)
+			} else {
+				silent.Add(1)
+			}
 		})
 	}
 	asking.Wait()
-	return found.Load() || len(outsiders) == 0
+	return readable.Load() || heard.Load() >= silent.Load() || heard.Load() > 0 && !t.lacksStore(ctx, beside)
+}
+
+// lacksStore reports whether a node says that it cannot connect to a majority of the control store.
+func (t *touch) lacksStore(ctx context.Context, node shard.NodeID) bool {
+	req := wire.Request{Verb: wire.Inspect}
+	result := t.router.Do(ctx, &req, route.Plan{Node: node, Timeout: touchTimeout})
+	var status wire.NodeStatus
+	return result.Err == nil && json.Unmarshal(result.Response.Document, &status) == nil && status.Store.Cut
 }
 
 // outsiders returns the nodes of other regions, or if there are none, those of other machines than a node's that answers.

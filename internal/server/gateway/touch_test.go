@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -26,6 +26,7 @@ type surroundings struct {
 	readable []shard.ID
 	heard    shard.NodeID
 	others   error // What comes of a call to any other node.
+	noStore  bool  // n0 cannot reach the control store.
 	cutOff   bool
 }
 
@@ -35,6 +36,10 @@ func (s surroundings) Do(_ context.Context, req *wire.Request, plan route.Plan) 
 		return route.Result{Err: &route.Error{Refusal: *wire.Refuse(wire.Stale, "no proof")}}
 	case plan.Node != "" && plan.Node != "n0" && plan.Node != s.heard:
 		return route.Result{Err: &route.Error{Refusal: *wire.Refuse(wire.Unavailable, "no answer"), Cause: s.others}}
+	case req.Verb == wire.Inspect:
+		var result route.Result
+		result.Response.Document, _ = json.Marshal(wire.NodeStatus{Store: wire.StoreStatus{Cut: s.noStore}})
+		return result
 	}
 	return route.Result{Node: "n0"}
 }
@@ -64,17 +69,15 @@ func TestAnOutageIsToldFromACut(t *testing.T) {
 		"the other nodes have crashed":   {regions: "aabc", others: syscall.ECONNREFUSED},
 		"its region still serves one":    {regions: "aabc", readable: []shard.ID{2}},
 		"there is only one machine":      {regions: "a"},
+		"with two machines of eight":     {regions: "aaaaaaaa", heard: "n1", noStore: true, cutOff: true},
+		"with two machines of four":      {regions: "aaaa", heard: "n1", noStore: true, cutOff: true},
+		"with two regions of five":       {regions: "abcde", heard: "n1", noStore: true, cutOff: true},
+		"the store is down too":          {regions: "aaa", heard: "n1", noStore: true},
+		"its side still serves one":      {regions: "aaaaaaaa", heard: "n1", noStore: true, readable: []shard.ID{2}},
 	} {
 		if s.seemCutOff(t) != s.cutOff {
 			t.Errorf("%s: it takes itself for cut off: %v", name, !s.cutOff)
 		}
-	}
-}
-
-func TestAGatewayThatIsCutOffWithTwoMachinesOfTheOnlyRegionIsNotReady(t *testing.T) {
-	bug := knownbug.Always(t, "cut-off-gateway-stays-ready", "stays ready")
-	if !(surroundings{regions: "aaaaaaaa", heard: "n1"}).seemCutOff(t) {
-		bug.Error("it stays ready for a minute in which it can read no shard")
 	}
 }
 
