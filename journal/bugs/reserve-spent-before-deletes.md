@@ -26,4 +26,7 @@ On three busy cores, the store by itself was stuck in 12 runs of 12 before, and 
 **Cost.** The file is larger by the most that those files have taken since it was made. Each is at most a 256th of the disk, and there are usually four to eight. So a disk is full some hundreds of MiB sooner, or up to about 3% if it is small. With 180 MiB written at full speed, the file took 98 to 147 MiB, against 21 to 26.
 
 **Test.** `TestTheLastRoomIsKeptForDeletes`.
-That test first allowed 5 s for the space to return. One pass takes 0.2 s, and up to 16 s under the race detector, so it now allows twelve passes.
+The space must return within twelve passes, with fewer writes than the first rewrite took, and within 5 s unless the race detector is on. One pass takes 0.2 s, and up to 16 s with that.
+
+Without the fix the space failed to return in only 19 runs of 30, since that depends on where the first rewrite runs out of room. So the test also requires that this rewrite finishes, and keeps Pebble from doing it beforehand.
+It then failed in 30 runs of 30 without the fix, and in none of 60 with it. A `synctest` bubble in place of the 5 s hung, because Pebble kept repeating a refused compaction, and so the bubble's clock stood still.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"runtime/debug"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -19,7 +21,8 @@ import (
 // boundedFS lets no compaction write while the files take more than limit, unless that is zero.
 type boundedFS struct {
 	vfs.FS
-	limit atomic.Int64
+	limit  atomic.Int64
+	writes atomic.Int64 // By compactions, refused ones included.
 }
 
 func (fs *boundedFS) used() (total int64) {
@@ -37,16 +40,22 @@ func (fs *boundedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		return fs.FS.Create(name, category)
 	}
 	return errorfs.Wrap(fs.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if limit := fs.limit.Load(); op.Kind == errorfs.OpFileWrite && limit != 0 && fs.used() > limit {
+		if op.Kind != errorfs.OpFileWrite {
+			return nil
+		}
+		fs.writes.Add(1)
+		if limit := fs.limit.Load(); limit != 0 && fs.used() > limit {
 			return syscall.ENOSPC
 		}
 		return nil
 	})).Create(name, category)
 }
 
+const reclaimLimit = 5 * time.Second
+
 // reclaimUntil reclaims as a full node does, until done or for a few seconds.
 func reclaimUntil(t *testing.T, s *Store, done func() bool) {
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), reclaimLimit)
 	defer cancel()
 	for ; ctx.Err() == nil && !done(); time.Sleep(compactionPoll) {
 		if err := s.Reclaim(ctx); ctx.Err() == nil && !volume.NoRoom(err) {
@@ -68,6 +77,7 @@ func TestTheLastRoomIsKeptForDeletes(t *testing.T) {
 		switch i {
 		case settled:
 			check(t, s.Reclaim(t.Context()))
+			fs.limit.Store(1) // The later flushes stay above the lowest level.
 		case rows - lastFlush:
 			check(t, s.Flush())
 		}
@@ -77,10 +87,14 @@ func TestTheLastRoomIsKeptForDeletes(t *testing.T) {
 		}
 	}
 	check(t, s.Flush())
+	s.disk.db.TestOnlyWaitForCleaning() // A file that is about to be removed would be more room.
 	s.disk.measure()
 	before := fs.used()
 	fs.limit.Store(before + reserveFile + s.Needs().Reclaim)
-	reclaimUntil(t, s, func() bool { return false })
+	if !reclaimsSoon(t, s, func(err error) bool { return err == nil }) {
+		t.Errorf("the reserve is too small to finish a rewrite, which took the files from %d to %d bytes", before, fs.used())
+	}
+	wholeRewrite := fs.writes.Swap(0)
 	for i := range rows {
 		for id := range shard.ID(shards) {
 			if i%4 != 0 {
@@ -88,15 +102,34 @@ func TestTheLastRoomIsKeptForDeletes(t *testing.T) {
 			}
 		}
 	}
-	for try := 0; fs.used() >= before/2; try++ {
-		if try == 12 {
-			t.Fatalf("three keys in four are deleted, and the files went from %d to %d bytes", before, fs.used())
-		}
-		if err := s.Reclaim(t.Context()); !volume.NoRoom(err) {
+	deletedAt := time.Now()
+	if !reclaimsSoon(t, s, func(error) bool { return fs.used() < before/2 }) {
+		t.Errorf("three keys in four are deleted, and the files went from %d to %d bytes", before, fs.used())
+	} else if took := time.Since(deletedAt); took > reclaimLimit && !detectsRaces() {
+		t.Errorf("the space came back only after %v", took)
+	}
+	if writes := fs.writes.Load(); writes > wholeRewrite {
+		t.Errorf("it took %d writes to keep a quarter of the rows, and %d to settle all of them", writes, wholeRewrite)
+	}
+}
+
+// reclaimsSoon reports whether one of twelve passes ends as wanted.
+func reclaimsSoon(t *testing.T, s *Store, wanted func(error) bool) bool {
+	for range 12 {
+		err := s.Reclaim(t.Context())
+		if !volume.NoRoom(err) {
 			check(t, err)
 		}
-		time.Sleep(compactionPoll)
+		if time.Sleep(compactionPoll); wanted(err) {
+			return true
+		}
 	}
+	return false
+}
+
+func detectsRaces() bool {
+	build, _ := debug.ReadBuildInfo()
+	return slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 // smallFS is a boundedFS that tells its size.
