@@ -1,6 +1,6 @@
 # A change of owner crashed PHP programs that use `RedisCluster`
 
-Status: open for a node that is cut off. Fixed for drains, restarts, deaths and moves.
+Status: open for a node that is cut off, if the client's map has no usual owner of another machine that the node could name. Fixed otherwise.
 
 **Found by** the tester of clients. The last release has it too.
 
@@ -18,7 +18,15 @@ Status: open for a node that is cut off. Fixed for drains, restarts, deaths and 
 
 **Cost.** A nameless client that does not renew its whole map stays with the former owner until it is made anew. If that node has given up its copy, reads take one more hop.
 
-**What is left.** A node that is cut off must send its clients away, and names the shard's heir. If that owns no other shard, phpredis lacks it and crashes.
-Naming some other owner would make a nameless ioredis change nodes twice within milliseconds, so that [its writes could swap](silent-owner-reorders-writes.md). An error in place of `MOVED` would keep phpredis at that node for the whole cut.
+**A node that is cut off** must send its clients away. It named the shard's heir, and phpredis crashed if that owned no other shard.
+Naming another owner for every nameless client would make an old ioredis change nodes twice within milliseconds, so that [its writes could swap](silent-owner-reorders-writes.md). But ioredis and go-redis spell commands in small letters, and phpredis never does.
+So a nameless RESP2 client that has used only capitals is now sent to another machine's node that owns some shard while all are up. A node that comes back counts that one among its stand-ins.
 
-**Tests.** `TestANamelessClientIsReferredOnlyToTheNodeThatItAsked` and `TestPhpredisOutlivesAnOwnerThatItsMapLacks`. `TestPhpredisOutlivesACutWhoseHeirItsMapLacks` is expected to fail.
+With three shards on six machines, each owner in turn lost all packets to the others, beside two PHP programs. All six died before, and none now. Each had one exception, and no wrong value.
+The price is that such a client stays with that node, which need not hold the shard.
+
+**What is left.** With one shard the map names only the node that is cut off. The manual promises that this answers `MOVED` and names another machine, that there is no `ASK`, and that an owner has no replicas. Any answer within those promises crashes the library.
+A second master without slots [breaks the scan of a tag](spares-break-a-tag-scan.md), which works today just where there is one owner. A map also lacks the node that is named if it is from before that became an owner, or from a moment when it was down. No node can know that.
+
+**Tests.** `TestANamelessClientIsReferredOnlyToTheNodeThatItAsked`, `TestPhpredisOutlivesAnOwnerThatItsMapLacks`, `TestANodeThatIsCutOffSendsOnlyPHPToAnOwnerInPlaceOfTheHeir` and `TestARefugeIsInEveryMapThatHasASecondOwner`.
+`TestPhpredisOutlivesACutWhoseHeirItsMapLacks` is expected to fail.

@@ -31,6 +31,7 @@ type conn struct {
 	// cutOff says that the node was so when a cluster client's batch began, and dismissed
 	// that the client has ever been sent away for that.
 	cutOff, dismissed bool
+	lowerCase         bool          // Some command's name has begun with a small letter.
 	backAt            shard.Instant // Since when the node could serve a dismissed connection again.
 	referredAt        shard.Instant // When it began, or a read last got MOVED.
 

@@ -25,7 +25,7 @@ var (
 // redirect answers a command that belongs elsewhere, and reports whether it did.
 func (c *conn) redirect(cmd *command, a args) bool {
 	owners, first := c.view.owners, cmd.firstKey(a)
-	if owners == nil || first == 0 {
+	if c.lowerCase = c.lowerCase || a[0][0] >= 'a'; owners == nil || first == 0 {
 		return false
 	}
 	slot := slots.SlotOf(a[first])
@@ -69,7 +69,7 @@ func (c *conn) leaving() bool { return c.cutOff || c.dismissed }
 // dismiss sends a command to the node that has taken this one's place, and reports whether
 // it has answered. Without such a node, a command may as well be tried here.
 func (c *conn) dismiss(slot shard.Slot, write bool) bool {
-	heir, exists := c.view.owners.Heir(slot)
+	heir, exists := c.standIn(slot)
 	if !exists && (!write || !c.dismissed) {
 		return false
 	}
@@ -83,6 +83,15 @@ func (c *conn) dismiss(slot shard.Slot, write bool) bool {
 		c.moved(slot, heir)
 	}
 	return true
+}
+
+// standIn returns where a client goes in place of this node. phpredis spells every command in capitals, and ioredis does
+// not. That one renews its map at once, so any node but the heir would make it move twice, and its writes could swap.
+func (c *conn) standIn(slot shard.Slot) (placement.Node, bool) {
+	if c.mayBePHP() && !c.lowerCase {
+		return c.view.owners.Refuge(slot)
+	}
+	return c.view.owners.Heir(slot)
 }
 
 // endDismissal closes a connection that was sent away, once the node can serve again and
