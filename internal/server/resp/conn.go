@@ -137,7 +137,8 @@ func (c *conn) end() {
 	c.server.open.Add(-1)
 	c.held.releaseAll()
 	c.seat.stop()
-	c.stream.close()
+	c.arrears.writeOff()
+	c.stream.close(c.linger())
 	if c.arrears.writeOff(); c.ended != nil {
 		c.ended()
 	}

@@ -25,12 +25,15 @@ type lastCall struct {
 	pieceEnd offset // Where the input last ran out between two commands.
 	// midway says that a pipeline has written, and that the network may be holding more of it.
 	midway bool
+	// wrote says that the connection has ever written.
+	wrote bool
 }
 
 // notePiece follows a batch.
 func (c *conn) notePiece() {
 	l, s := &c.lastCall, &c.stream
 	inCommand := len(s.unread()) > 0
+	l.wrote = l.wrote || c.login.writing
 	l.midway = (l.midway || c.login.writing) && (inCommand || s.cursor()-l.pieceEnd >= packetBytes) && c.library.resendsPipelines()
 	if !inCommand {
 		l.pieceEnd = s.cursor()

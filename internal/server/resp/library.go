@@ -33,6 +33,9 @@ func (l library) readsForms() bool { return l == redisPy || l == goRedis }
 // The others are known to send only what got no reply, so silence serves them better than an error.
 func (l library) resendsPipelines() bool { return l != ioredis && l != nodeRedis }
 
+// closesAtEOF reports that it closes even an idle connection once it has read to its end. Until then it may be busy.
+func (l library) closesAtEOF() bool { return l == ioredis || l == nodeRedis }
+
 // findsKeyAt reports that its cluster client routes a command of Cascade's own by the key at a place. Zero is no key.
 func (l library) findsKeyAt(place int) bool {
 	switch l {

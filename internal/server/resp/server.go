@@ -277,7 +277,7 @@ func (s *Server) reject(socket net.Conn) {
 	o.refusal(wire.Refuse(wire.Overloaded, "max number of clients reached: %d", s.opts.MaxConnections))
 	_ = socket.SetDeadline(time.Now().Add(lingerTime))
 	_, _ = socket.Write(o.buf) // The client is turned away whether it hears why or not.
-	hangUp(socket)
+	briefLinger.hangUp(socket)
 }
 
 // Close stops accepting, and closes each connection once it has answered every command that it

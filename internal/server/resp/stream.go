@@ -2,7 +2,6 @@ package resp
 
 import (
 	"cmp"
-	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -275,7 +274,7 @@ func (s *stream) keep(input []byte) error {
 	return s.backlog.add(input)
 }
 
-func (s *stream) close() {
+func (s *stream) close(l linger) {
 	s.serverBacklog.Add(int64(-s.backlog.size()))
 	s.backlog.discard()
 	s.replies.discard()
@@ -283,17 +282,7 @@ func (s *stream) close() {
 		_ = s.socket.SetWriteDeadline(time.Now().Add(lastReplyTime))
 		_, _ = s.socket.Write(s.kept) // The connection ends either way.
 	}
-	hangUp(s.socket)
+	l.hangUp(s.socket)
 }
 
 func interruptRead(socket net.Conn) { _ = socket.SetReadDeadline(time.Unix(1, 0)) }
-
-// hangUp closes a socket after a moment of discarding its input. Closing with
-// input unread sends a reset, which can destroy the last replies.
-func hangUp(socket net.Conn) {
-	_ = socket.SetDeadline(time.Now().Add(lingerTime))
-	if half, ok := socket.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
-		_, _ = io.Copy(io.Discard, socket)
-	}
-	_ = socket.Close()
-}

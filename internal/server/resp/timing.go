@@ -188,11 +188,16 @@ const (
 	defaultSlowTime = 10 * time.Millisecond
 )
 
+// For linger.go.
+const (
+	// lingerTime lets the last replies reach a client that is reading.
+	lingerTime = 200 * time.Millisecond
+)
+
 // For stream.go.
 const (
 	stallNotice = 100 * time.Millisecond // A write this slow may be waiting for its client.
 	stallLimit  = time.Minute            // A client that takes no reply for this long is dropped.
-	lingerTime  = 200 * time.Millisecond
 
 	// quietTime is how long a client must send nothing, for its next command to count as
 	// the start of another pipeline. One that never does is waited for up to maxDrainWait.
