@@ -16,4 +16,4 @@ The write had committed before the recovery, so it is among those that `recover`
 
 A third reading checked this against `commit` and `answer` in the sync set. An answer needs an acknowledgement from every listed member, and nothing after it, so the argument holds.
 
-`TestAFrozenPrimaryConfirmsAWriteWhoseLossWasAccepted` shows it.
+`TestAFrozenPrimaryConfirmsAWriteWhoseLossWasAccepted` shows it with a paused process. A primary that finds its machine to have been away first confirms its config, and commits nothing.

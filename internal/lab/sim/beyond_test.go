@@ -71,23 +71,6 @@ func TestARollbackPastAnArrivalThatNoFollowerSawLosesItsWrites(t *testing.T) {
 	`)
 }
 
-// Every member is still the listed run, so they need no swap.
-func TestMembersThatAreAllResumedGoOnInTheirOldEpoch(t *testing.T) {
-	tellOfLoss(t, knownbug.Always(t, "members-resumed-together", "does not follow the committed"), `
-		cluster nodes=4
-		backup a b c
-		kill c
-		within 3s members=a,b,f1
-		put k=new                => confirmed
-		crash f1
-		restart-store 1
-	`, `
-		rewind a b c
-		was-away a b c
-		advance 3s
-	`)
-}
-
 // The store is resumed from its memory too soon for a clock to show it. A recorded restart must do no harm.
 func TestAStoreThatGoesBackUnnoticedGivesAnEpochOutTwice(t *testing.T) {
 	const (
@@ -114,7 +97,7 @@ func TestAFrozenPrimaryConfirmsAWriteWhoseLossWasAccepted(t *testing.T) {
 		advance 300ms
 		hold b,c a
 		put k=new                => pending
-		freeze a
+		pause a
 		heal a b,c
 		advance 10ms
 		wipe b c
@@ -126,6 +109,6 @@ func TestAFrozenPrimaryConfirmsAWriteWhoseLossWasAccepted(t *testing.T) {
 	`, `
 		resume a
 		advance 4s
-		answer                   => UNKNOWN
+		answer k=new             => UNKNOWN
 	`)
 }

@@ -221,7 +221,7 @@ func TestW3AClockThatIsBehindByThePauseDoesNotHideIt(t *testing.T) {
 		cluster nodes=3
 		kill c
 		advance 7s
-		store down
+		store parks
 		wall b -3s
 		advance 1s
 		freeze a
@@ -271,7 +271,7 @@ func TestW3AHostThatWasPausedTooBreaksNoTie(t *testing.T) {
 		cluster nodes=3
 		kill c
 		advance 7s
-		store down
+		store parks
 		freeze b
 		advance 1s
 		freeze a
@@ -289,7 +289,7 @@ func TestW3TwoHostsThatArePausedTogetherShortenNoLife(t *testing.T) {
 		cluster nodes=3
 		kill c
 		advance 7s
-		store down
+		store parks
 		freeze a,b
 		advance 3s
 		wall b -3s

@@ -96,7 +96,7 @@ func (c *cluster) startAwaited(id shard.ID) bool {
 	case says(syncset.Unheard) && !c.provesWhole(id), says(syncset.Absent) && !c.provesWhole(id):
 		awaited = c.shuffledMembers(c.store.config(id))
 	case says(syncset.NoThirdDisk) && c.lacksThirdHost(id, func(n *node) bool { return n.process == nil }),
-		says(syncset.Uncorroborated) && c.mayHaveGoneBackWithStore(id):
+		(says(syncset.Uncorroborated) || says(syncset.Unconfirmed)) && c.mayHaveGoneBackWithStore(id):
 		awaited = c.holders(id)
 	}
 	i := slices.IndexFunc(awaited, func(n *node) bool { return n.process == nil })

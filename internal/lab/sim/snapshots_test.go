@@ -56,10 +56,9 @@ func (c *cluster) noteCaughtUp() {
 // that. One of each shard's last members keeps its disk, and stays away.
 func (c *cluster) rollBackPastAnEviction(config shard.Config) {
 	stored := make([]int, len(c.truths))
-	evicted, listedByAll := c.shuffledMembers(config)[0], true
+	evicted := c.shuffledMembers(config)[0]
 	for id, history := range c.store.history {
-		_, listed := c.store.config(shard.ID(id)).Listed(evicted.ID)
-		stored[id], listedByAll = len(history), listedByAll && listed
+		stored[id] = len(history)
 	}
 	for _, n := range c.nodes {
 		n.backUp()
@@ -80,12 +79,11 @@ func (c *cluster) rollBackPastAnEviction(config shard.Config) {
 	}
 	c.advance(time.Second)
 	c.network.healAll()
-	mayResume := listedByAll && evicted.process == nil // See TestMembersThatAreAllResumedGoOnInTheirOldEpoch.
 	evicted.storeCut = false
 	evicted.resume()
 	evicted.start()
 	for _, n := range back {
-		if mayResume && c.chance(0.3) {
+		if c.chance(0.3) {
 			n.rewind()
 			n.wasAway()
 		} else {

@@ -19,7 +19,7 @@ func TestW1AKeyThatCameDueIsAbsentWhileTwoClocksDisagree(t *testing.T) {
 				cluster nodes=3
 				kill c
 				advance 7s
-				store down
+				store parks
 				lease long=7             => confirmed
 				put plain=7              => confirmed
 				lend blind=7             => confirmed
@@ -49,7 +49,7 @@ func TestW1AHeldWriteUsesNoDisputedKey(t *testing.T) {
 		cluster nodes=3
 		kill c
 		advance 7s
-		store down
+		store parks
 		lend n=7                 => confirmed
 		freeze a
 		hold * a
@@ -70,7 +70,7 @@ func TestW1AnAnswerFromBeforeAPauseBreaksNoTie(t *testing.T) {
 		lend n=7                 => confirmed
 		kill c
 		advance 500ms
-		store down
+		store parks
 		freeze a,b
 		advance 3s
 		wall a -3s

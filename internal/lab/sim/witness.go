@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -83,5 +84,21 @@ func (p *process) ReadWitnesses(id shard.ID, epoch shard.Epoch) {
 		held := s.held(id).Epoch
 		stored := shard.Witnesses{Epoch: held, Nodes: s.witnesses[id][held]}
 		c.after(s.trip(n), func() { p.input(func() { p.core.WitnessesAre(id, epoch, stored) }) })
+	})
+}
+
+// Confirm implements replica.Witness.
+func (p *process) Confirm(id shard.ID, awayAt shard.Instant) {
+	c, s, n := p.cluster, &p.cluster.store, p.node
+	if s.down || n.storeCut {
+		return
+	}
+	floor := n.disk.floor
+	p.request(&p.absences, id, s.trip(n), func() {
+		if !s.serves(floor) || n.storeDeaf || s.chance(s.lostReplies) {
+			return
+		}
+		held := replica.Held{Config: s.held(id), AwayAt: awayAt, InQuestion: s.inQuestion != 0, Vouches: s.vouchers}
+		c.after(s.trip(n), func() { p.input(func() { p.core.StoreHolds(held) }) })
 	})
 }

@@ -18,7 +18,7 @@ type worker struct {
 
 // workers are a process's queues. Only one with a finite processor uses them, so that
 // the others meet every order in which requests could land.
-type workers struct{ reads, swaps, lists, watermarks, intents worker }
+type workers struct{ reads, swaps, lists, watermarks, absences, intents worker }
 
 // request carries something out after a delay.
 func (p *process) request(w *worker, id shard.ID, delay time.Duration, do func()) {

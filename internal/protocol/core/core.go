@@ -186,7 +186,7 @@ func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
 	case *wire.Polled:
 		c.sets.OnPolled(from, m)
 	case *wire.SharedRound:
-		c.sets.OnSharedRound(from, m)
+		c.onSharedRound(from, m)
 	case *wire.SharedAck:
 		c.onSharedAck(from, m)
 	case *wire.SharedProof:

@@ -25,6 +25,13 @@ func (k *camp) proofOf(id shard.ID) (proof freshness.Proof, listed bool) {
 	return proof, listed
 }
 
+// onSharedRound answers for all shards at once, and so only if each may (S19).
+func (c *Core) onSharedRound(from *peer.Peer, m *wire.SharedRound) {
+	if c.Sure() || !slices.ContainsFunc(c.units, func(u *unit) bool { return u.set.Withholds() }) {
+		c.sets.OnSharedRound(from, m)
+	}
+}
+
 func (c *Core) onSharedAck(from *peer.Peer, m *wire.SharedAck) {
 	if !c.sets.OnSharedAck(from, m) {
 		return

@@ -3,6 +3,7 @@ package core
 import (
 	"slices"
 
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -41,6 +42,13 @@ func (c *Core) WitnessesAre(id shard.ID, asked shard.Epoch, stored shard.Witness
 	if u := c.woken(id); u != nil {
 		u.set.WitnessesAre(asked, stored)
 	}
+}
+
+// StoreHolds takes the control store's answer to Witness.Confirm. It reports that the copy has long waited for nodes to vouch.
+func (c *Core) StoreHolds(held replica.Held) (waits bool) {
+	c.Adopt(held.Config)
+	u := c.woken(held.Config.Shard)
+	return u != nil && u.set.StoreHolds(held)
 }
 
 // Proposes reports that a Control.Swap has not been overtaken by another, or by a later config.

@@ -23,4 +23,15 @@ type Witness interface {
 	// ReadWitnesses asks the control store for the witnesses of the config of an epoch.
 	// The last that it has stored for the shard may come back.
 	ReadWitnesses(id shard.ID, epoch shard.Epoch)
+	// Confirm asks the control store for a Held, after the absence that was found at a time (S19).
+	Confirm(id shard.ID, awayAt shard.Instant)
+}
+
+// Held is the config that the control store held after an absence.
+type Held struct {
+	Config shard.Config
+	AwayAt shard.Instant
+	// InQuestion says that the store has restarted, and that no operator has waived the vouching for this shard.
+	InQuestion bool
+	Vouches    shard.Vouches
 }

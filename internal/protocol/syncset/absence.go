@@ -52,7 +52,7 @@ func (s *Set) Sure() bool {
 
 // stranded reports that a member has been unsure for longer than the others take to answer.
 func (s *Set) stranded() bool {
-	return s.unsure() && s.host.Now.Sub(s.host.AwayAt[s.host.Self.Boot]) > blockedAfter
+	return s.unsure() && s.host.Now.Sub(s.awayAt()) > blockedAfter
 }
 
 // reviewAbsence asks the other members what they hold. A secondary that still has its primary waits for the next proof.
@@ -63,7 +63,7 @@ func (s *Set) reviewAbsence() {
 	}
 	a := &s.absence
 	if !s.inquiresIntoAbsence() {
-		*a = absence{foundAt: s.host.AwayAt[s.host.Self.Boot], epoch: config.Epoch, reports: map[shard.NodeID]report{}, clearedAt: a.clearedAt}
+		*a = absence{foundAt: s.awayAt(), epoch: config.Epoch, reports: map[shard.NodeID]report{}, clearedAt: a.clearedAt}
 	}
 	if a.inquiry.due(s) {
 		s.ask(&a.inquiry, shard.Nodes(config.Members), func(shard.NodeID) bool { return true }, &wire.Inquiry{Config: config})
@@ -71,7 +71,7 @@ func (s *Set) reviewAbsence() {
 }
 
 func (s *Set) inquiresIntoAbsence() bool {
-	return s.unsure() && s.absence.foundAt == s.host.AwayAt[s.host.Self.Boot] && s.absence.epoch == s.copy.Config().Epoch
+	return s.unsure() && s.absence.foundAt == s.awayAt() && s.absence.epoch == s.copy.Config().Epoch
 }
 
 // onAbsenceReport ends the doubt once this log has all of one that is known to be whole, or all of every member's.
@@ -97,12 +97,7 @@ func (s *Set) onAbsenceReport(from *peer.Peer, m *wire.Report) {
 	case a.checked.unread: // The next report will do.
 	case whole:
 		a.clearedAt = s.host.Now
-		if s.Leads() {
-			s.primary.prove()
-			s.primary.reviewHeld()
-		}
-		s.Review()
-		s.swapIfWitnessed()
+		s.goOn()
 	case everyone && ahead(r.from) && !config.Has(r.from) && s.host.Now.Sub(r.at) > 2*recoveryTurn:
 		s.host.Reboot() // That member has to take over, and its recovery counts only those that have restarted too (S9).
 	}
@@ -111,7 +106,7 @@ func (s *Set) onAbsenceReport(from *peer.Peer, m *wire.Report) {
 // ResignIfUnsure comes before a rebuild of the control store, which takes a member that has not restarted for a whole one.
 // A follower resigns too, since it may have forgotten that it joined.
 func (s *Set) ResignIfUnsure() {
-	if s.host.AwayAt[s.host.Self.Boot] > s.copy.Anchor() {
+	if s.awayAt() > s.copy.Anchor() {
 		s.host.Reboot()
 	}
 }

@@ -90,10 +90,10 @@ func (s *Set) reject(to *peer.Peer, m *wire.Append) {
 }
 
 // acknowledge tells the leader what is durable here, unless a higher epoch has
-// fenced it (S7).
+// fenced it (S7), or may have (S19).
 func (s *Set) acknowledge() {
 	c, l := s.copy, &s.leader
-	if l.epoch < c.Highest() || c.Frozen() {
+	if l.epoch < c.Highest() || c.Frozen() || s.unconfirmed() {
 		return
 	}
 	ack := &s.node.ack

@@ -12,7 +12,9 @@ import (
 
 // Uncorroborated is the problem of a member whose swap waits for those.
 const Uncorroborated = "some of its nodes restarted together with the control store, and it waits for its silent followers and members, since only they can show " +
-	"that those were not restored from snapshots; start them, or `cascade remove` those that are gone for good, " +
+	"that those were not restored from snapshots; " + silentWayOut
+
+const silentWayOut = "start them, or `cascade remove` those that are gone for good, " +
 	"or if that would leave under three hosts, give `cascade recover` --members-stopped --accept-loss"
 
 // Unbroken reports that the copy has forgotten no intent since it last had a proof, or none at all.
@@ -70,10 +72,13 @@ func (s *Set) uncorroborated(vouches shard.Vouches, named []shard.NodeID) (silen
 	return nil
 }
 
-// Corroborators returns the nodes for which a swap has lately been held back.
+// Corroborators returns the nodes for which a swap or a confirmation has lately been held back.
 func (s *Set) Corroborators() []shard.NodeID {
 	if v := &s.declaration.vouching; v.epoch == s.copy.Config().Epoch && s.host.Now.Sub(v.at) <= recoveryTurn {
 		return v.awaited
+	}
+	if s.confirms() {
+		return s.confirmation.awaited
 	}
 	return nil
 }

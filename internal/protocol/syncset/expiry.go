@@ -24,7 +24,7 @@ func (p *primary) tellsTime(o *other) bool {
 
 // expireKeys logs a delete for the keys whose time has come, and the entry that ends old receipts.
 func (p *primary) expireKeys() {
-	if !p.started() || p.renewing() || p.blocked() || p.awaitsClocks() || p.unsure() {
+	if !p.started() || p.renewing() || p.blocked() || p.awaitsClocks() || p.inDoubt() {
 		return
 	}
 	p.lapseReceipts()

@@ -32,7 +32,7 @@ type heldWrite struct {
 // hold takes a write that must wait, and reports whether it must.
 func (p *primary) hold(w *shard.Write, reply Reply) bool {
 	behind := p.overworked() || len(p.held) > 0 && slices.ContainsFunc(w.KeyByKey(), p.followsHeld)
-	if !behind && !p.unsure() && (!slices.ContainsFunc(p.others, p.tellsTime) || !p.dependsOnTime(w)) {
+	if !behind && !p.inDoubt() && (!slices.ContainsFunc(p.others, p.tellsTime) || !p.dependsOnTime(w)) {
 		return false
 	}
 	p.countScopes(w, +1)
@@ -146,7 +146,7 @@ func (p *primary) reviewHeld() {
 		if overworked && p.host.Now.Sub(h.since) <= answerWithin {
 			break
 		}
-		ready := !p.unsure() && p.timeChecked(h)
+		ready := !p.inDoubt() && p.timeChecked(h)
 		if !ready && p.host.Now.Sub(h.since) <= answerWithin {
 			p.askTime()
 			break

@@ -321,7 +321,7 @@ func (p *primary) commit() {
 			floor = min(floor, o.synced)
 		}
 	}
-	if floor = p.shownUpTo(floor); floor < p.start.Position || floor <= p.copy.Committed().Position || !p.remembersEpoch() {
+	if floor = p.shownUpTo(floor); floor < p.start.Position || floor <= p.copy.Committed().Position || !p.remembersEpoch() || p.unconfirmed() {
 		return
 	}
 	first := !p.started()
@@ -350,7 +350,7 @@ func (p *primary) prove() {
 	}
 	if !p.started() {
 		p.proveStandstill(at)
-	} else if at > p.copy.Date().Anchor && at > p.roundEnd && !p.unsure() {
+	} else if at > p.copy.Date().Anchor && at > p.roundEnd && !p.inDoubt() {
 		p.excuseStall()
 		p.roundEnd = at
 		p.copy.Prove(freshness.ProofOfRound(at, p.copy.Committed()))
@@ -364,6 +364,9 @@ func (p *primary) problem() string {
 	}
 	if p.stranded() {
 		return Absent
+	}
+	if p.longUnconfirmed() {
+		return Unconfirmed
 	}
 	if lack := p.shortfall(); lack != "" {
 		return lack

@@ -32,7 +32,7 @@ func (s *Set) Dismiss() {
 func (s *Set) Calm() bool {
 	epoch := s.copy.Config().Epoch
 	switch {
-	case s.outdated() || s.recovery != nil || s.host.Leaving || epoch < s.host.Floor:
+	case s.outdated() || s.Withholds() || s.recovery != nil || s.host.Leaving || epoch < s.host.Floor:
 		return false
 	case !s.copy.IsMember():
 		return !s.Joining()

@@ -47,11 +47,12 @@ type Set struct {
 	enlistment enlistment // As a secondary (S7).
 	regions    comparison
 
-	testimonies testimonies // S10 and S13.
-	declaration declaration
-	list        witnessList
-	provenBy    shard.BootID
-	openedAt    shard.Instant
+	testimonies  testimonies // S10 and S13.
+	declaration  declaration
+	confirmation confirmation // S19.
+	list         witnessList
+	provenBy     shard.BootID
+	openedAt     shard.Instant
 
 	vouchedAt  shard.Instant // Since then it has neither acknowledged nor led (S11).
 	adoptedAt  shard.Instant
@@ -160,10 +161,12 @@ func (s *Set) Review() {
 		s.primary.reviewMembers()
 		s.primary.reviewRenewal()
 		s.primary.reviewWitnesses()
-	case !s.copy.Frozen() && !s.unsure() && !s.awaitsLegacy():
+	case !s.copy.Frozen() && !s.inDoubt() && !s.awaitsLegacy():
 		s.takeOver()
 	}
 	s.reviewAbsence()
+	s.askToConfirm()
+	s.confirmByWitnesses()
 	s.anticipate()
 }
 
@@ -248,6 +251,7 @@ func (s *Set) Leads() bool {
 
 // Flush sends what the copy's changes in this step call for.
 func (s *Set) Flush() {
+	s.askToConfirm()
 	if s.Leads() {
 		s.primary.flush()
 	}
@@ -316,6 +320,8 @@ func (s *Set) Describe(status *wire.CopyStatus) {
 		status.Problem = Rewound
 	case s.stranded() && (s.suspicion.since != 0 || s.copy.Config().Primary() == s.host.Self):
 		status.Problem = Absent
+	case s.longUnconfirmed() && s.copy.IsMember() && !held:
+		status.Problem = Unconfirmed
 	case held:
 		status.Problem = Unwitnessed
 	case status.Writable || s.recovery != nil && status.Problem != "" || s.host.Now.Sub(s.declaration.since) <= recoveryGrace:

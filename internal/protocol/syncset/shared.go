@@ -94,7 +94,7 @@ func (s *Set) SharedRoundEnd() shard.Instant {
 // SharesRounds reports that a sentry's SharedRoundEnd is as good as a round of this shard's own (F1). It
 // waits for the same nodes and no others, and they know that they are members (S11), and of no later epoch.
 func (s *Set) SharesRounds(sentry *Set) bool {
-	if !s.Leads() || s.cohort != sentry.cohort || !s.primary.started() || s.proposal != nil || s.copy.Frozen() || s.unsure() {
+	if !s.Leads() || s.cohort != sentry.cohort || !s.primary.started() || s.proposal != nil || s.copy.Frozen() || s.inDoubt() {
 		return false
 	}
 	epoch := s.copy.Config().Epoch

@@ -34,7 +34,7 @@ func (s *Set) onStandstill(from *peer.Peer, m *wire.Standstill) {
 func (p *primary) settledOnTwoDisks() bool {
 	lags := func(o *other) bool { return o.stage >= counted && o.synced < p.start.Position }
 	return p.inheritedWrite && p.search.conceded == forReads && p.hosts >= shard.MinSet && (!p.confined || !p.needsFar) &&
-		p.ownDisk.synced >= p.start.Position && !slices.ContainsFunc(p.others, lags) && p.remembersEpoch() && !p.unsure()
+		p.ownDisk.synced >= p.start.Position && !slices.ContainsFunc(p.others, lags) && p.remembersEpoch() && !p.inDoubt()
 }
 
 // StandsStill reports that this node leads, and that its rounds give no proof but a replica.Standstill.

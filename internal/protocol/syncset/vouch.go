@@ -70,8 +70,11 @@ func (s *Set) Vouched(next shard.Config, vouches shard.Vouches) bool {
 	return membersVouched || known && quorum && (len(unheard) == 0 || len(unheard) == 1 && !secondHand && s.passes(next, unheard[0], intent.Plans))
 }
 
-// answered reports that a node has testified since this one heard of the store's restart.
-func (s *Set) answered(node shard.NodeID) bool { return s.testimony(node).Sent > s.declaration.heardAt }
+// answered reports that a node has testified since this one heard of the store's restart, and since its last absence.
+func (s *Set) answered(node shard.NodeID) bool {
+	sent := s.testimony(node).Sent
+	return sent > s.declaration.heardAt && sent >= s.awayAt()
+}
 
 func (s *Set) answeredIntact(node shard.NodeID) bool {
 	return s.answered(node) && s.testimony(node).Intact

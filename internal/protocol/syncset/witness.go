@@ -145,6 +145,7 @@ func (s *Set) onDeposition(from *peer.Peer, m *wire.Deposition) {
 	latest.Intent, latest.Revised = old.Intent.With(m.Intent), max(old.Revised, m.Revised)
 	t.heard[from.ID] = latest
 	s.copy.See(m.Highest)
+	s.confirmByWitnesses()
 	s.swapIfWitnessed()
 }
 

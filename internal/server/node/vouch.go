@@ -40,6 +40,17 @@ func (v *vouching) holding() bool {
 	return time.Since(v.heldAt) < heldLife
 }
 
+// hold notes that a shard waits for nodes to vouch, and reports whether those have had their time.
+func (v *vouching) hold() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	late := time.Since(v.heardAt) > control.VouchGrace
+	if late {
+		v.heldAt = time.Now()
+	}
+	return late
+}
+
 func (v *vouching) hear(c *core.Core, restart control.Restart) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -159,12 +170,8 @@ func (n *node) swapConfigs(ctx context.Context, batch []shard.Config) ([]shard.C
 		restart, allowed, unvouched = n.sift(batch)
 	}
 	var held error
-	if v := &n.vouching; len(unvouched) > 0 {
-		v.mu.Lock()
-		if time.Since(v.heardAt) > control.VouchGrace {
-			v.heldAt, held = time.Now(), control.ErrUnvouched
-		}
-		v.mu.Unlock()
+	if len(unvouched) > 0 && n.vouching.hold() {
+		held = control.ErrUnvouched
 	}
 	from := make([]shard.Config, len(allowed))
 	for i, swap := range allowed {

@@ -71,12 +71,14 @@ type witness struct {
 	intents    *latest[shard.Intent]
 	watermarks *latest[control.Watermark]
 	lists      *latest[shard.Epoch]
+	absences   *latest[shard.Instant]
 }
 
 func newWitness(n *node) *witness {
 	return &witness{
 		node: n, saved: maps.Collect(maps.All(n.standing.intents)), file: n.folder.IntentFile(n.standing.intents),
 		intents: newLatest[shard.Intent](), watermarks: newLatest[control.Watermark](), lists: newLatest[shard.Epoch](),
+		absences: newLatest[shard.Instant](),
 	}
 }
 
@@ -106,6 +108,8 @@ func (w *witness) Watermark(id shard.ID, committed shard.Point) {
 
 func (w *witness) ReadWitnesses(id shard.ID, epoch shard.Epoch) { w.lists.put(id, epoch) }
 
+func (w *witness) Confirm(id shard.ID, awayAt shard.Instant) { w.absences.put(id, awayAt) }
+
 func (w *witness) start(ctx context.Context) {
 	n := w.node
 	n.tasks.Go(func() { w.intents.serve(ctx, &n.engine, w.save) })
@@ -114,6 +118,9 @@ func (w *witness) start(ctx context.Context) {
 	})
 	n.tasks.Go(func() {
 		w.lists.serve(ctx, &n.engine, func(batch map[shard.ID]shard.Epoch) { w.readLists(ctx, batch) })
+	})
+	n.tasks.Go(func() { // After a failure the core asks again.
+		w.absences.serve(ctx, &n.engine, func(batch map[shard.ID]shard.Instant) { _ = n.confirmConfigs(ctx, batch) })
 	})
 }
 
