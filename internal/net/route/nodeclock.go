@@ -38,9 +38,11 @@ type nodeClock struct {
 	least        sample // For postmarks: it puts that clock least far on, so its question met no queue.
 	older, newer sample // For reads, whose proofs must be from after the sample in use.
 	// trip is the round trip with no queue. It is zero until the second sample, since one alone may have met a pause.
-	trip     time.Duration
-	quickest time.Duration // Of the confirmed writes, or zero.
-	lastRead shard.Instant
+	trip       time.Duration
+	seasoned   bool          // Its samples span sampleEvery.
+	quickest   time.Duration // Of the answered writes, or zero.
+	answeredAt shard.Instant // Of the last one.
+	lastRead   shard.Instant
 	// steadySince is the first sample's time, or that of the last to show that our own
 	// clock had stopped. A deadline from before it cannot be translated (W4).
 	steadySince shard.Instant
@@ -65,6 +67,7 @@ func (k *nodeClock) observe(s sample) {
 	if k.lastRead = s.read; k.older.latest(now) < s.earliest(now) {
 		k.steadySince = now
 	}
+	k.seasoned = k.seasoned || s.asked.Sub(k.steadySince) >= sampleEvery
 	if s.asked.Sub(k.newer.asked) >= sampleEvery {
 		k.older, k.newer = k.newer, s
 	}

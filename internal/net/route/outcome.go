@@ -70,7 +70,8 @@ func (r *Router) refused(c *call, p *peer, response *wire.Response, now shard.In
 	if c.verb == wire.Change && c.gate != nil && !r.opts.Forwarder && (response.Code == wire.Overloaded || !retriable(response.Code)) {
 		r.paid(c.shard, now) // Any other way would give the same answer.
 	}
-	if c.verb == wire.Change && response.Code == wire.Conflict {
+	if c.verb == wire.Change && response.Code == wire.Conflict && p.conn != nil {
+		p.conn.clock.noteAnswer(c.began, now)
 		r.doubtClock(p, now)
 	}
 	switch {

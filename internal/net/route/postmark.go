@@ -40,15 +40,27 @@ func (s *stamper) translate(mark shard.Postmark) shard.Postmark {
 	if s.clock.trip == 0 {
 		s.clock.askAt = 0
 	}
-	best, trip := s.clock.best, s.clock.usualTrip(s.distance)
-	return shard.Postmark{Sent: s.clock.least.arrival(mark.Sent), Yields: best.read.Add(mark.Yields.Sub(best.answered) + trip)}
+	// The trip is only an estimate, so it is not added to a grace that has room for it already.
+	best, trip := s.clock.best, s.clock.usualTrip(s.distance, s.now)
+	yields := max(mark.Yields, min(mark.Yields, mark.Sent.Add(firstGrace)).Add(trip))
+	return shard.Postmark{Sent: s.clock.least.arrival(mark.Sent), Yields: best.read.Add(yields.Sub(best.answered))}
 }
 
 // usualTrip trusts the table's distance only as far as the samples bear it out, since any excess adds to the grace.
-func (k *nodeClock) usualTrip(distance time.Duration) time.Duration {
+func (k *nodeClock) usualTrip(distance time.Duration, now shard.Instant) time.Duration {
 	if k.trip == 0 {
 		return 0
 	}
 	trip := max(k.trip, min(distance, k.least.trip(), k.best.trip()))
-	return min(trip, cmp.Or(k.quickest, trip)) // Every sample may have met a queue.
+	trip = min(trip, cmp.Or(k.quickest, trip))
+	if !k.seasoned && (k.answeredAt == 0 || now.Sub(k.answeredAt) > trip) {
+		return 0 // All that it has measured may be one queue, which has gone since.
+	}
+	return trip
+}
+
+// noteAnswer follows the confirmation of a write, or its refusal as overtaken.
+func (k *nodeClock) noteAnswer(began, now shard.Instant) {
+	took := now.Sub(began)
+	k.quickest, k.answeredAt = min(took, cmp.Or(k.quickest, took)), now
 }

@@ -70,7 +70,9 @@ func TestAWriteDoesNotYieldToOneThatWasSentWithIt(t *testing.T) {
 	asked := clock.Now()
 	k := newNodeClock(sample{asked: asked, read: asked.Add(time.Hour), answered: asked.Add(trip)})
 	k.observe(k.best)
-	s, sent := stamper{clock: &k, distance: trip}, asked.Add(sampleEvery)
+	sent := asked.Add(sampleEvery)
+	k.noteAnswer(sent.Add(-trip), sent)
+	s := stamper{clock: &k, distance: trip, now: sent}
 	if mark := s.translate(shard.Postmark{Sent: sent, Yields: sent.Add(firstGrace)}); mark.Yields.Sub(mark.Sent) != firstGrace {
 		t.Errorf("by an old reading of a far clock, its grace is %v", mark.Yields.Sub(mark.Sent))
 	}
@@ -120,8 +122,9 @@ func TestTwoReadingsTellHowFarANodeIs(t *testing.T) {
 	reading := func(asked shard.Instant) sample { return sample{asked, asked.Add(trip / 2), asked.Add(trip)} }
 	now := clock.Now()
 	k := newNodeClock(sample{now, now, now.Add(trip / 2)}) // As over an emulated link.
+	k.noteAnswer(now.Add(-time.Second), now)
 	grace := func() time.Duration {
-		mark := (&stamper{clock: &k}).translate(shard.Postmark{Sent: now, Yields: now.Add(firstGrace)})
+		mark := (&stamper{clock: &k, now: now}).translate(shard.Postmark{Sent: now, Yields: now.Add(firstGrace)})
 		return mark.Yields.Sub(mark.Sent)
 	}
 	if grace() > 0 {
@@ -136,8 +139,9 @@ func TestATableThatOverstatesADistanceAddsNoGrace(t *testing.T) {
 	now := clock.Now()
 	near := sample{now, now, now.Add(time.Millisecond)}
 	k := newNodeClock(sample{now.Add(-time.Second), now, now}) // The greeting met a pause.
+	k.noteAnswer(now.Add(-time.Second), now)
 	for range 2 {
-		mark := (&stamper{clock: &k, distance: time.Second}).translate(shard.Postmark{Yields: now})
+		mark := (&stamper{clock: &k, distance: time.Second, now: now}).translate(shard.Postmark{Sent: now, Yields: now})
 		if added := mark.Yields.Sub(now); added > near.trip() {
 			t.Errorf("the write yields %v too late", added)
 		}
@@ -145,20 +149,75 @@ func TestATableThatOverstatesADistanceAddsNoGrace(t *testing.T) {
 	}
 }
 
+// queuedReading is of a clock that agrees with ours, on a node that takes a time to come to the question.
+func queuedReading(answered shard.Instant, queue time.Duration) sample {
+	return sample{answered.Add(-queue), answered, answered}
+}
+
+// addedGrace returns how much later a write yields for having been translated.
+func addedGrace(k *nodeClock, now shard.Instant, grace time.Duration) time.Duration {
+	mark := shard.Postmark{Sent: now, Yields: now.Add(grace)}
+	return (&stamper{clock: k, now: now}).translate(mark).Yields.Sub(mark.Yields)
+}
+
 func TestAQueueAtAConnectionsStartAddsNoLastingGrace(t *testing.T) {
-	r := newFakeCluster(t).dial(t, Options{})
-	usualTrip := func(node shard.NodeID, change func(*nodeClock)) time.Duration {
-		r.mu.Lock()
-		defer r.unlock()
-		k := &r.peers[node].conn.clock
-		change(k)
-		return k.usualTrip(0)
+	const queue, quick = 300 * time.Millisecond, time.Millisecond
+	start := clock.Now()
+	for name, test := range map[string]struct{ wroteIn, readAgainAfter, idle, want time.Duration }{
+		"its first write":                  {},
+		"right behind a slow one":          {wroteIn: 2 * queue, want: queue},
+		"a while after a slow one":         {wroteIn: 2 * queue, idle: 2 * queue},
+		"right behind a quick one":         {wroteIn: quick, want: quick},
+		"a third reading in the queue":     {readAgainAfter: time.Second, idle: time.Second},
+		"the node is as far a while later": {readAgainAfter: 2 * sampleEvery, idle: 3 * sampleEvery, want: queue},
+	} {
+		k := newNodeClock(queuedReading(start.Add(-queue), queue))
+		k.observe(queuedReading(start, queue))
+		if test.wroteIn > 0 {
+			k.noteAnswer(start.Add(-test.wroteIn), start)
+		}
+		if test.readAgainAfter > 0 {
+			k.observe(queuedReading(start.Add(test.readAgainAfter), queue))
+		}
+		if got := addedGrace(&k, start.Add(test.idle), firstGrace); got != test.want {
+			t.Errorf("%s: it allows for a trip of %v, want %v", name, got, test.want)
+		}
 	}
-	way := through(t, r)
-	usualTrip(way, func(k *nodeClock) { k.trip = time.Hour })
-	began := time.Now()
-	must(t, r, put("k"))
-	if trip := usualTrip(way, func(*nodeClock) {}); trip > time.Since(began) {
-		t.Errorf("after a quick write, the usual trip is %v", trip)
+}
+
+// A TLS client that may have timed out has such a grace, which ends at its hang-up.
+func TestATripAddsNothingToAGraceThatCoversIt(t *testing.T) {
+	const grace = 5 * firstGrace
+	now := clock.Now()
+	for trip, want := range map[time.Duration]time.Duration{grace - firstGrace: 0, 2 * grace: grace + firstGrace} {
+		k := newNodeClock(queuedReading(now, trip))
+		k.observe(queuedReading(now.Add(2*sampleEvery), trip))
+		if got := addedGrace(&k, now.Add(2*sampleEvery), grace); got != want {
+			t.Errorf("a trip of %v adds %v, want %v", trip, got, want)
+		}
+	}
+}
+
+func TestEveryAnswerToAWriteMeasuresTheTrip(t *testing.T) {
+	left := postmarkOfNow(0)
+	for name, plan := range map[string]Plan{
+		"confirmed": {Timeout: patient},
+		"overtaken": {Timeout: patient, Wanted: func() bool { return true }, Postmark: func(time.Duration) shard.Postmark { return left }},
+	} {
+		r, began := slowWayToAHotKey(t, shard.Level4, 0), clock.Now()
+		r.Do(t.Context(), put("k"), plan)
+		var trip time.Duration
+		r.mu.Lock()
+		for _, p := range r.peers {
+			if p.conn != nil {
+				k := p.conn.clock
+				k.trip, k.seasoned = time.Hour, false
+				trip = max(trip, k.usualTrip(0, began))
+			}
+		}
+		r.unlock()
+		if took := clock.Now().Sub(began); trip <= 0 || trip > took {
+			t.Errorf("after a write that was %s within %v, the usual trip is %v", name, took, trip)
+		}
 	}
 }

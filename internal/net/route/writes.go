@@ -55,9 +55,8 @@ func (r *Router) sendWrite(c *call, now shard.Instant) {
 func (r *Router) timeWrite(c *call, p *peer, now shard.Instant) {
 	const forwarderWeight, clientWeight = 64, 4
 	n, trip := p.conn, r.trip(c, p)
-	took := now.Sub(c.began)
-	n.clock.quickest = min(took, cmp.Or(n.clock.quickest, took))
-	excess := took - trip
+	n.clock.noteAnswer(c.began, now)
+	excess := now.Sub(c.began) - trip
 	if !r.opts.Forwarder {
 		if r.earnDirect(c, excess); !c.setBack {
 			n.excess += (min(excess, troubledAfter) - n.excess) / clientWeight

@@ -133,7 +133,7 @@ func (l *lane) writePooled(ctx context.Context, jobs []*job) result {
 		if refusal := l.obstacle(ctx); refusal != nil {
 			return result{refusal: refusal}
 		}
-		if l.client.mayHaveLeft() {
+		if !l.client.beginShare() {
 			return l.writeAlone(ctx, jobs)
 		}
 		s := l.pools[l.shard].join(l, jobs)
@@ -165,7 +165,7 @@ func (l *lane) startPooled() bool {
 	if troubled || l.jobs[0].kind != plainWrite || mergeable(l.jobs) < len(l.jobs) || l.bar(l.jobs[0], l.login.present()) != nil {
 		return false
 	}
-	if l.claims.against(l.jobs) != nil || l.client.mayHaveLeft() {
+	if l.claims.against(l.jobs) != nil || !l.client.beginShare() {
 		return false
 	}
 	l.writers.Add(1)

@@ -24,10 +24,20 @@ func (l *lane) postmark(grace time.Duration) shard.Postmark {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if quit || p.unclear { // Its own writes must not bar each other.
-		return shard.Postmark{Sent: p.heardAt.Add(-quietTime), Yields: max(p.heardAt, p.yieldsAt)}
+		return shard.Postmark{Sent: max(p.heardAt.Add(-quietTime), p.postedAt), Yields: max(p.heardAt, p.yieldsAt)}
 	}
-	p.yieldsAt = now.Add(grace)
+	p.postedAt, p.yieldsAt = now, now.Add(grace)
 	return shard.Postmark{Sent: now, Yields: p.yieldsAt}
+}
+
+// beginShare reports whether a write may take the postmark of a shared entry, and if so notes its time.
+func (p *presence) beginShare() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.unclear {
+		p.postedAt = clock.Now()
+	}
+	return !p.unclear
 }
 
 // mayHaveLeft reports that a hang-up was seen whose meaning is unknown. Such a client's writes share no entry.

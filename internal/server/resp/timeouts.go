@@ -33,8 +33,8 @@ type patience struct {
 	yielded  bool   // Some lane has left jobs for another pass.
 	lateEnd  offset // The commands before this have waited while a request took nearly all its time.
 
-	heardAt  shard.Instant // When the last bytes before its hang-up came, at the earliest.
-	yieldsAt shard.Instant // Of its last postmark.
+	heardAt            shard.Instant // When the last bytes before its hang-up came, at the earliest.
+	postedAt, yieldsAt shard.Instant // Of its last postmark.
 }
 
 // beginBatch takes whether more input waits behind the batch.
