@@ -9,6 +9,7 @@ import (
 
 // receive waits for more input, in memory that the connection may keep meanwhile.
 func (c *conn) receive() error {
+	c.presence.countInput()
 	s, limit := &c.stream, c.server.readLimit()
 	size, unread := cap(s.buf), len(s.unread())
 	switch {

@@ -3,7 +3,9 @@ package resp
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,6 +16,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
 )
@@ -133,5 +136,51 @@ func TestAHalfCloseOverTLSThatIsSeenLateStillWrites(t *testing.T) {
 		time.Sleep(2 * quietTime)
 		u.accept().serve()
 		u.expect("the script", strings.Join(u.receiveMany(3), " "), "+OK +OK +OK")
+	}
+}
+
+// The server is slow over a script's first part. Then comes the rest of the script, or only what stands for the end of TLS.
+func TestTheEndOfALongScriptOverTLSIsToldFromATimeout(t *testing.T) {
+	t.Parallel()
+	for rest, unclear := range map[string]bool{strings.Repeat("SET b 1\r\n", 100): false, "\r\n": true} {
+		u := newUnserved(t, Options{Authorize: func(string) auth.Access { return auth.ReadWrite }})
+		c := u.accept()
+		p := &c.presence
+		p.pauses = new(pauses) // The test's own machine may stall.
+		u.send("AUTH token\r\nSET a 1\r\n")
+		c.serveBatch()
+		p.owedSince = p.owedSince.Add(-10 * quietTime)
+		u.send("SET a 2\r\n")
+		eventually(t, "the next part has come", func() bool { return link.Unread(u.socket) > 0 })
+		began := time.Now()
+		if err := c.receive(); err != nil {
+			t.Fatal(err)
+		}
+		u.send(rest)
+		u.hangUp(t)
+		p.ask()
+		if got := p.mayHaveLeft(); got != unclear && (unclear || time.Since(began) < quietTime) {
+			t.Errorf("after %d more bytes, the client may have left: %v", len(rest), got)
+		}
+	}
+}
+
+func TestAScriptOverTLSOutlastsAStallAndAFailover(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Sometimes(t, "failover-cuts-a-tls-script", "the script got -UN")
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, Secure: true})
+	follower := cluster.Nodes[3]
+	script := dialWriter(t, cluster, follower.RESP)
+	follower.Pause()
+	script.send("SET k 1\r\n")
+	secure := script.Conn.(*tls.Conn)
+	if err := errors.Join(secure.CloseWrite(), secure.NetConn().(*net.TCPConn).CloseWrite()); err != nil {
+		t.Fatal(err)
+	}
+	cluster.Nodes[0].Kill()
+	time.Sleep(2 * quietTime)
+	follower.Resume()
+	if got := script.receive(); got != "+OK" {
+		bug.Errorf("the script got %s", got)
 	}
 }

@@ -35,6 +35,21 @@ type patience struct {
 
 	heardAt            shard.Instant // When the last bytes before its hang-up came, at the earliest.
 	postedAt, yieldsAt shard.Instant // Of its last postmark.
+	inflow             inflow
+}
+
+// inflow dates a client's last commands by the kernel's count of bytes, since the end of TLS hides their time.
+type inflow struct {
+	countedAt shard.Instant
+	received  uint64
+	after     shard.Instant // More has come since than the end of TLS takes.
+}
+
+func (f *inflow) count(asked shard.Instant, caller link.Caller) {
+	if caller.Received >= f.received+segmentBytes {
+		f.after = f.countedAt
+	}
+	f.countedAt, f.received = asked, caller.Received
 }
 
 // beginBatch takes whether more input waits behind the batch.
@@ -60,14 +75,28 @@ func (p *presence) ask() (caller link.Caller, quit bool) {
 	if caller.Gone && !p.hungUp {
 		p.hungUp, p.timedOut, p.overdue = true, caller.Silent-max(p.excused, caller.Unheard) > quietTime, clock.Now().Sub(p.owedSince)-p.excused > longGap
 		p.heardAt = asked.Add(-caller.Silent - kernelTick)
+		p.inflow.count(asked, caller)
 		p.unclear = p.secure && !p.endedPromptly()
 	}
 	return caller, caller.Reset || p.timedOut
 }
 
-// endedPromptly reports that the last bytes are known to have come right behind the commands in hand.
+// endedPromptly reports that the last bytes are known to have come right behind a command.
 func (p *presence) endedPromptly() bool {
-	return p.heardAt.Sub(p.owedSince).Abs() <= quietTime && !p.pauses.stalledSince(p.owedSince.Add(-quietTime))
+	prompt := p.heardAt.Sub(p.owedSince).Abs() <= quietTime || p.inflow.after != 0 && p.heardAt.Sub(p.inflow.after) <= quietTime
+	return prompt && !p.pauses.stalledSince(p.owedSince.Add(-quietTime))
+}
+
+// countInput comes before a read, which may make room for the rest of a long script and its hang-up.
+func (p *presence) countInput() {
+	if !p.secure || p.movedAt.Sub(p.owedSince) <= quietTime/4 {
+		return
+	}
+	asked := clock.Now()
+	caller, _ := p.ask()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.inflow.count(asked, caller)
 }
 
 // dateHangUp comes before late replies are sent, since the client's acknowledgement hides when a hang-up came.
