@@ -187,7 +187,7 @@ func (c *conn) suspectMarks() []shard.Mark {
 		for _, key := range s.keys {
 			suspect(key)
 		}
-		for _, op := range s.ops {
+		for _, op := range s.keyByKey() {
 			suspect(op.Key)
 		}
 	}

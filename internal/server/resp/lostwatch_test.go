@@ -20,7 +20,9 @@ import (
 const asIoredis = "CLIENT SETINFO LIB-NAME ioredis => +OK\n"
 
 // setInMulti is the script of a transaction, without the reply to its EXEC.
-func setInMulti(key string) string { return "MULTI => +OK\nSET " + key + " 1 => +QUEUED\nEXEC => " }
+func setInMulti(key string) string { return aloneInMulti("SET " + key + " 1") }
+
+func aloneInMulti(command string) string { return "MULTI => +OK\n" + command + " => +QUEUED\nEXEC => " }
 
 func TestATransactionThatLostItsWatchFails(t *testing.T) {
 	const lost = "-CONFLICT ...WATCH...\n"
@@ -28,6 +30,8 @@ func TestATransactionThatLostItsWatchFails(t *testing.T) {
 		"it writes the key":           asIoredis + setInMulti("{u}a") + lost + "GET {u}a => $-1\n" + setInMulti("{u}a") + "[+OK]",
 		"it writes another":           asIoredis + setInMulti("{u}b") + lost,
 		"it has a second watch":       asIoredis + "WATCH {u}b => +OK\n" + setInMulti("{u}a") + lost,
+		"it stores from the key":      asIoredis + "WATCH {u}b => +OK\n" + aloneInMulti("SUNIONSTORE {u}b {u}a") + lost,
+		"it moves to the key":         asIoredis + "WATCH {u}b => +OK\n" + aloneInMulti("SMOVE {u}b {u}a m") + lost,
 		"it has watched anew":         asIoredis + "WATCH {u}a => +OK\n" + setInMulti("{u}b") + "[+OK]",
 		"it has given the watch up":   asIoredis + "UNWATCH => +OK\n" + setInMulti("{u}a") + "[+OK]",
 		"nobody has watched its tag":  asIoredis + setInMulti("u") + "[+OK]",
@@ -41,7 +45,10 @@ func TestATransactionThatLostItsWatchFails(t *testing.T) {
 				var now atomic.Int64
 				now.Store(markPeriod.Milliseconds() - 1)
 				connect := func() *client {
-					_, addr := f.serve(t, Options{Gateway: gateway, TimeOfDay: func() walltime.Span { return walltime.Exactly(shard.WallTime(now.Load())) }})
+					_, addr := f.serve(t, Options{
+						Gateway: gateway, Level: func() shard.Level { return shard.Level3 },
+						TimeOfDay: func() walltime.Span { return walltime.Exactly(shard.WallTime(now.Load())) },
+					})
 					return dial(t, addr)
 				}
 				connect().play(asIoredis + "WATCH {u}a => +OK")
