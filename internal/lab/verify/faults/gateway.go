@@ -2,6 +2,7 @@ package faults
 
 import (
 	"errors"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -168,6 +169,7 @@ func (n *nemesis) troubleStockClients() {
 		n.expect("a gateway becomes ready again", n.awaitReady())
 	}
 	n.expect("a gateway's Redis clients read its Go clients' writes", n.recorder.ReadOwnWrites(n.ctx, seen, id))
+	n.poolOverGateways()
 
 	end := n.begin("freeze %s for a client's short timeout", g.Name)
 	n.expect("a write that timed out at a stalled gateway never lands", n.recorder.GiveUp(n.ctx, seen, id, true, g.Pause, g.Resume))
@@ -188,6 +190,28 @@ func (n *nemesis) troubleStockClients() {
 	stopping.Wait()
 	n.expect("a gateway that stops answers the rest of a pipeline", err)
 	comeBack()
+}
+
+// poolOverGateways has two gateways listen where a load balancer could reach them, which only a secure cluster allows.
+func (n *nemesis) poolOverGateways() {
+	seen := n.recorder.Gateways()
+	if n.cluster.Credentials == nil || len(seen) < 3 { // The last is not on its defaults.
+		return
+	}
+	defer n.begin("restart %s and %s beyond loopback, and back", seen[0].Name, seen[1].Name)()
+	pooled := n.cluster.Gateways[:2]
+	for _, g := range pooled {
+		_, port, _ := net.SplitHostPort(g.RESP)
+		usual := g.Argv
+		g.Argv = slices.Concat(usual, []string{"--listen", net.JoinHostPort("0.0.0.0", port)})
+		n.restart(g.Process)
+		g.Argv = usual
+	}
+	if n.expect("a gateway becomes ready again", n.awaitReady()) {
+		n.expect("a pool over two gateways reads its own writes", n.recorder.PoolOver(n.ctx, seen[0], seen[1], int(n.shard)))
+	}
+	n.restart(pooled[0].Process, pooled[1].Process)
+	n.expect("a gateway becomes ready again", n.awaitReady())
 }
 
 // holdGivenUpWrite cuts the followers of a far region, which forward all its writes, from the primary.

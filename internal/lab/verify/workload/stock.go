@@ -100,6 +100,21 @@ func (r *Recorder) ReadOwnWrites(ctx context.Context, g Gateway, shard int) erro
 	return c.Broken
 }
 
+// PoolOver does as a pool behind a load balancer, which writes through one gateway and reads through another.
+func (r *Recorder) PoolOver(ctx context.Context, one, other Gateway, shard int) error {
+	c := counter{key: r.looseKey(shard), writer: r.gatewayDriver(one), reader: r.gatewayDriver(other)}
+	defer c.writer.disconnect()
+	defer c.reader.disconnect()
+	for round := 0; round < poolRounds && c.Wrong == nil && c.Broken == nil; round++ {
+		c.step(ctx)
+		c.writer, c.reader = c.reader, c.writer
+	}
+	if c.Confirmed == 0 {
+		return cmp.Or(c.Broken, c.Refused)
+	}
+	return cmp.Or(c.Wrong, c.Broken)
+}
+
 // ErrOwnsNothing is from ChangeOwner.
 var ErrOwnsNothing = errors.New("the node owns no shard")
 
