@@ -18,6 +18,6 @@ that was older than the read allowed. The simulator showed it, and real processe
 
 **Cost.** An answer grows by up to ten bytes. After a neighbour's pause, quick Redis reads wait for one round, and a follower that is cut off just then refuses them at once. A node of `3b92399` neither sends nor gets the field.
 
-**What is left.** A neighbour that reaches no third host has not found its stop, and a Go client tells of none. Both are in the [fault model](two-machines-paused-together.md).
+**What is left.** A neighbour that reaches no third host has not found its stop, nor has a Go client [until it reads](paused-client-hides-a-pause.md). Both are in the [fault model](two-machines-paused-together.md).
 
 **Test.** `TestP4HoldsWhenANodeIsPausedJustAfterItsNeighbour` and `TestAFollowerThatIsPausedJustAfterItsNeighbourGivesNothingStale`. The fault file gained `wallStops` for the second.

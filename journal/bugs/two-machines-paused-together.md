@@ -17,13 +17,13 @@ A Go client's read notices that gain before the next step does. The tester's cas
 that is cut off just then refuses reads at once. What is left is a pause after which both clocks of both machines are still behind. The story has both cases.
 
 The two pauses need not overlap, if they are equally long to within about 0.1 s and no ping passes in between. That is [closed](pauses-in-turn.md) once the neighbour has found its own stop, which takes one ping to a third host, or if its
-[wall clock leaps](neighbours-wall-clock-ignored.md). It is not closed for a Go client that was paused first, since that reads its node's clock only every 10 s.
+[wall clock leaps](neighbours-wall-clock-ignored.md). A Go client that was paused first finds its stop [with one read of that node](paused-client-hides-a-pause.md).
 
 By reading, a key that expired in such a pause can be shown too. [One machine's pause](short-pause-shows-expired-key.md) no longer does that.
 
 Lives can be short as well, if the wall clocks of most hosts stay behind, since the vote is behind with them. [A tie](tied-clocks-shorten-lives.md) no longer shortens one.
 
-A second reader checked these arguments against the read rule in `freshness/rule.go` and the vote in `core/walltime.go`. Both use nothing but the clocks of the machines that take part, so the arguments hold for a joint pause and for wall clocks that are mostly behind. They do not cover a Go client that was paused first, which could find its own stop against a third host.
+A second reader checked these arguments against the read rule in `freshness/rule.go` and the vote in `core/walltime.go`. Both use nothing but the clocks of the machines that take part, so the arguments hold for a joint pause and for wall clocks that are mostly behind. A Go client that is idle between two pauses could find its stop by pinging, but only if the second left it time for that.
 
 A clock of the hypervisor's, such as `ptp_kvm`, would close the rest where there is one. It was not tried.
 

@@ -172,6 +172,13 @@ func (r *Router) doubtClock(p *peer, now shard.Instant) {
 	}
 }
 
+// reminded takes a reading that no call waits for. One that lies beyond our count shows that our clock has stopped.
+func (r *Router) reminded(p *peer, read, now shard.Instant) {
+	if p.conn != nil && read > p.conn.clock.older.latest(now) {
+		r.doubtClock(p, now)
+	}
+}
+
 // thisMachine is the host that a node on this machine has by default.
 var thisMachine, _ = os.Hostname()
 

@@ -19,6 +19,9 @@ func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
 		if response.Verb == wire.Locate {
 			r.crowd.busy(now)
 		}
+		if response.Verb == wire.Time && response.Code == wire.OK {
+			r.reminded(p, response.Clock, now)
+		}
 		if response.Code != wire.OK || response.Forwarded {
 			r.learn(response.Config, now)
 		}

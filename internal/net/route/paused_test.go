@@ -7,6 +7,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/sys/machine"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -106,4 +107,35 @@ func TestAReaderKnowsANodeInAnotherContainerOfItsMachine(t *testing.T) {
 	if here := machine.ID(); here != "" && !r.sharesMachine(other, link.Welcome{Machine: here}) {
 		t.Error("a node on this machine is taken to be elsewhere")
 	}
+}
+
+// Its count would otherwise hide an equally long pause of the node's.
+func TestAClientThatIsRemindedOfTheTimeFindsItsOwnStop(t *testing.T) {
+	f := newFakeCluster(t)
+	r := f.dial(t, Options{})
+	if result := r.Do(t.Context(), get("k"), Plan{Node: "n5"}); result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	r.mu.Lock()
+	p, now := r.peers["n5"], r.now()
+	k := &p.conn.clock
+	k.askAt = now.Add(time.Hour)
+	if r.reminded(p, now, now); k.askAt == 0 {
+		t.Error("a frame that has only waited costs a reading")
+	}
+	k.older.read = k.older.read.Add(-time.Minute)
+	r.unlock()
+	f.nodes[5].behave(func(req *wire.Request, response *wire.Response) bool {
+		if told := new(wire.Reminder).For(shard.Level4, req.Sent, clock.Now()); told != nil && req.Verb == wire.Get {
+			*response = *told
+		}
+		return true
+	})
+	begin(r, get("k"), Plan{Node: "n5"})
+	eventually(t, "its count has caught up", func() bool {
+		r.mu.Lock()
+		defer r.unlock()
+		now := r.now()
+		return k.older.latest(now) >= now
+	})
 }

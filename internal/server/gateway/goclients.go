@@ -79,12 +79,13 @@ func (s *goClients) serve(socket net.Conn, first []byte, admitted, ended func())
 // goClient is one connection.
 type goClient struct {
 	*goClients
-	conn   *link.Conn
-	access auth.Access
-	level  shard.Level // The newest that it supports.
-	sent   wire.Sent   // The last that the client gave.
-	places places
-	outbox outbox
+	conn     *link.Conn
+	access   auth.Access
+	level    shard.Level // The newest that it supports.
+	sent     wire.Sent   // The last that the client gave.
+	reminder wire.Reminder
+	places   places
+	outbox   outbox
 }
 
 // serveFrame reports whether the connection goes on.
@@ -124,6 +125,9 @@ func (c *goClient) hangUp(err error) {
 func (c *goClient) take(req *wire.Request, arrival shard.Instant) {
 	if req.Sent != (wire.Sent{}) {
 		c.sent = req.Sent
+	}
+	if told := c.reminder.For(c.level, c.sent, arrival); told != nil {
+		c.answers.add(&c.outbox, told)
 	}
 	out := wire.Response{Call: req.Call, Verb: req.Verb}
 	bad := c.access.Denial(req)

@@ -49,6 +49,7 @@ type client struct {
 	turn       admit.Turn
 	sender     admit.Sender
 	sent       wire.Sent // The last that the client gave.
+	reminder   wire.Reminder
 	readings   readings
 	fruitless  int           // Requests since the last flush that achieved nothing, less those that did.
 	servedAt   shard.Instant // When its last batch began.
@@ -223,6 +224,9 @@ func (c *client) serveBatch() error {
 	c.noteWait(arrival)
 	c.noteForwarder()
 	c.submit(arrival)
+	if told := c.reminder.For(c.level, c.sent, arrival); told != nil {
+		c.out = told.Append(c.out)
+	}
 	c.serveGets(arrival)
 	c.node.state.WarmReads(c.keys)
 	c.arena.MemoryOnly = c.node.reads.fetchesAside(arrival)
