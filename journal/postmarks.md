@@ -33,6 +33,7 @@ Only [the one for TLS](bugs/tls-half-close-is-refused.md) became needless. [A ga
 The rules for writes that have yet to start decide whether a client still waits, which a postmark takes as given. Brief attempts also bound a late write to a key that nobody has written since.
 
 The trip that a postmark allows for is at most what the quickest write on its connection has taken. Going by the readings of the clock alone kept a queue at the start as 0.3 s more of grace, and a tester lost six keys of six to that.
+A young connection [trusts even that only briefly](bugs/first-writes-keep-a-queue-as-grace.md), and the trip [is not added to a grace that covers it](bugs/tls-timed-out-write-lands-later.md).
 
 ## Plain commands
 

@@ -10,6 +10,6 @@ Status: fixed. No release has it.
 
 **Fix.** The primary [remembers the latest keys exactly](queued-writes-are-sent-thrice.md). None of 15,000 writes was then refused.
 
-**Cost.** The rest of such a script is still refused once its primary has changed since the hang-up, or has had writes of over 50,000 other keys. The primary cannot then tell that nobody has written the script's.
+**Cost.** If its hang-up [cannot be told from a timeout](failover-cuts-a-tls-script.md), the rest of such a script is still refused once its primary has changed since the hang-up, or has had writes of over 50,000 other keys. The primary cannot then tell that nobody has written the script's.
 
 **Test.** `TestWritesOfOtherKeysBarNobody`.
