@@ -22,4 +22,6 @@ now tells the latest time that its connections to the members have shown.
 It costs a few bytes in a greeting. It needs the sender and the nodes to be upgraded. If every clock of the cluster is set forward by over 30 s, writes
 that are being repeated at that moment end as `UNKNOWN`.
 
+Four Go programs were later paused for 266 s, each with an increment that had committed unanswered: with both clocks, one or none, and through a gateway. All got `UNKNOWN`, and none counted twice.
+
 `TestAWriteIsNotRepeatedAfterALongPause` and `TestAForwarderThatSharedThePauseDoesNotHideIt` show it.
