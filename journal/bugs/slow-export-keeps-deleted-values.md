@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A node ends a client's snapshot after two thirds of the setting. The other third is the age that its files' deleted rows may have had at the start.
 
-**Cost.** A backup or an export fails, and says why, if it needs longer than that for one shard: 112 hours by default. Snapshots for other nodes have no such limit, since a copy that can never be made would cost a disk.
+**Cost.** A backup or an export fails, and says why, if it needs longer than that for one shard: 112 hours by default. Snapshots for other nodes have [limits of their own](slow-copy-outlasts-erasure.md).
 
 **Test.** `TestASlowReaderDoesNotKeepOldFiles`. The first fix let the reader try every other node, for 30 passes and in silence. `TestAReadThatOutlastsTheTimeForErasureIsNotRepeated` shows that.

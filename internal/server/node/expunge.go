@@ -13,6 +13,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/device"
 	"github.com/cascade-kv/cascade/internal/storage/folder"
+	"github.com/cascade-kv/cascade/internal/storage/transfer"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
@@ -23,6 +24,20 @@ const purgesPerPromise = 3
 func (n *node) eraseWithin() time.Duration { return cmp.Or(n.EraseWithin, DefaultEraseWithin) }
 
 func (n *node) purgePeriod() time.Duration { return n.eraseWithin() / purgesPerPromise }
+
+// hurries reports that a snapshot must drop its pace, so as to finish before its donor has to erase what it holds.
+func (n *node) hurries(began time.Time) bool { return time.Since(began) > n.purgePeriod()/2 }
+
+// untilHurried is a pace for a snapshot that begins now.
+func (n *node) untilHurried(pace transfer.Pace) transfer.Pace {
+	began := time.Now()
+	return func(id shard.ID) int64 {
+		if own := pace(id); own == transfer.Urgent || !n.hurries(began) {
+			return own
+		}
+		return 0
+	}
+}
 
 // purges is how far the node has come in erasing.
 type purges struct {
@@ -162,6 +177,9 @@ func (n *node) purgeInTurn(ctx context.Context) {
 		case passed(period/2, last.Began) && passed(period, last.HalfwayAt):
 			next.HalfwayAt = time.Now()
 			turnLog(&next, &next.HalfwaySealed)
+		case !next.Shipped.IsZero() && passed(2*period, next.Shipped): // They were slow to come, and cannot wait for the next purge.
+			insist(func() error { return n.state.Expunge(ctx) })
+			next.Shipped = time.Time{}
 		}
 		if next != last && ctx.Err() == nil {
 			last = n.purges.publish(next)

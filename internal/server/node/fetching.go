@@ -11,6 +11,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/protocol/core"
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/storage/transfer"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -40,10 +41,11 @@ func (s *snapshots) whileDonorAnswers(id shard.ID, received *atomic.Int64) (ctx 
 	return ctx, func() { cancel(nil) }
 }
 
-// misfits remembers the snapshots that filled the disk.
+// misfits remembers the snapshots that filled the disk, or took too long.
 type misfits struct {
 	mu      sync.Mutex
 	byShard map[shard.ID]misfit
+	tooSlow map[shard.ID]bool
 }
 
 type misfit struct {
@@ -68,6 +70,20 @@ func (m *misfits) note(id shard.ID, free int64, fitted bool, now shard.Instant) 
 	}
 }
 
+// noteSpeed remembers a fetch that --erase-within has ended, until one succeeds.
+func (m *misfits) noteSpeed(id shard.ID, outcome error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.tooSlow == nil {
+		m.tooSlow = map[shard.ID]bool{}
+	}
+	if outcome == nil {
+		delete(m.tooSlow, id)
+	} else if errors.Is(outcome, transfer.ErrTooSlow) {
+		m.tooSlow[id] = true
+	}
+}
+
 // patchNext reports that the next try should stage only what differs from the old copy.
 func (m *misfits) patchNext(id shard.ID) bool {
 	m.mu.Lock()
@@ -84,13 +100,15 @@ func (m *misfits) hopeless(id shard.ID, free int64, now shard.Instant) bool {
 	return failed && free <= last.free+last.free/gainShare && now.Sub(last.at) < last.rest
 }
 
-// explain gives the copies that wait for room their problem.
+// explain gives the copies that wait for room or speed their problem.
 func (m *misfits) explain(copies []wire.CopyStatus) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for i := range copies {
 		if last, failed := m.byShard[copies[i].Config.Shard]; failed && !copies[i].Serving {
 			copies[i].Problem = fmt.Sprintf("it needs a snapshot, which did not fit in the %d MiB free beside its old copy; if this lasts, add room, or empty the node's folder", last.free>>20)
+		} else if m.tooSlow[copies[i].Config.Shard] && !copies[i].Serving {
+			copies[i].Problem = "it needs a snapshot, which takes longer than its donor's --erase-within allows; raise that, or use a faster link"
 		}
 	}
 }

@@ -6,12 +6,14 @@ import (
 	"log/slog"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/folder"
+	"github.com/cascade-kv/cascade/internal/storage/transfer"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -150,4 +152,25 @@ func TestAClockThatIsSetBackErasesNoFreshSavedLog(t *testing.T) {
 	if purgeUntil(t, n, func(p folder.Purge) bool { return p.Began.Before(ahead.Add(-time.Hour)) }); n.folder.Overwritten("uncompared-") != 1 {
 		t.Error("the file was removed")
 	}
+}
+
+func TestFilesThatWereSlowToComeArePurgedAtOnce(t *testing.T) {
+	n, now := nodeWithAnEntry(t), time.Now()
+	succeed(t, n.folder.SavePurge(folder.Purge{Began: now, Shipped: now.Add(-121 * time.Minute)}))
+	if after := purgeUntil(t, n, func(p folder.Purge) bool { return p.Shipped.IsZero() }); after.Sealed != 0 {
+		t.Error("the log was turned early, which shortens the past of feeds")
+	}
+}
+
+func TestASlowSnapshotDropsItsPaceBeforeItsTimeIsUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &node{Options: Options{EraseWithin: 3 * time.Hour}}
+		for planned, hurried := range map[int64]int64{1 << 20: 0, transfer.Urgent: transfer.Urgent} {
+			pace := n.untilHurried(func(shard.ID) int64 { return planned })
+			early := pace(0)
+			if time.Sleep(31 * time.Minute); early != planned || pace(0) != hurried {
+				t.Errorf("a pace of %d was %d, and then %d", planned, early, pace(0))
+			}
+		}
+	})
 }

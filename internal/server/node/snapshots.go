@@ -55,8 +55,12 @@ func newSnapshots(ctx context.Context, n *node) *snapshots {
 		shrinkSlot: make(chan struct{}, 1),
 		measures:   measures{dueAt: map[shard.ID]shard.Instant{}},
 		moves:      transfer.NewThrottle(n.paceOf(n.ID)),
-		donor:      transfer.NewDonor(transfer.Options{Store: n.state, Log: n.log, Hold: n.log.Hold, Budget: budget, Allow: allow, Purged: n.purged}),
-		backups:    transfer.NewDonor(transfer.Options{Store: n.state, Budget: budget, Allow: allow, Purged: n.purged, MaxAge: 2 * n.purgePeriod()}),
+		donor: transfer.NewDonor(transfer.Options{
+			Store: n.state, Log: n.log, Hold: n.log.Hold, Budget: budget, Allow: allow, Purged: n.purged,
+			// The log that a snapshot holds stays for a period more. Shipped files may be a period and a half old already.
+			MaxAge: n.purgePeriod() * 3 / 2, MaxShipmentAge: n.purgePeriod(), Renews: true,
+		}),
+		backups: transfer.NewDonor(transfer.Options{Store: n.state, Budget: budget, Allow: allow, Purged: n.purged, MaxAge: 2 * n.purgePeriod()}),
 	}
 }
 
@@ -65,7 +69,7 @@ func (s *snapshots) donate(conn net.Conn, to shard.NodeID) {
 	if to != link.Clients {
 		s.giving.Add(1)
 		defer s.giving.Add(-1)
-		donor, pace = s.donor, s.sparingReaders(pace)
+		donor, pace = s.donor, s.node.untilHurried(s.sparingReaders(pace))
 	}
 	// A quiet node has one processor, and commits and reads would wait for each chunk.
 	s.node.Threads.Busy(true)
@@ -114,6 +118,7 @@ func (s *snapshots) fetch(id shard.ID, donor shard.NodeID, atLeast shard.Positio
 		return context.Cause(ctx)
 	}
 	s.node.misfits.note(id, disk.Free, !volume.NoRoom(err), clock.Now())
+	s.node.misfits.noteSpeed(id, err)
 	return err
 }
 
@@ -131,7 +136,9 @@ func (s *snapshots) install(ctx context.Context, id shard.ID, donor shard.NodeID
 	}
 	if store.Position(id) == 0 && s.node.level() >= shard.Level2 {
 		// A donor does not check the files that it sends. It finds their damage when it is asked for the rows.
-		if err := s.download(ctx, id, donor, atLeast, method{begin: store.BeginShipment, files: true}, count); !errors.Is(err, state.ErrBadSnapshot) {
+		// It also allows more time for those.
+		err := s.download(ctx, id, donor, atLeast, method{begin: store.BeginShipment, files: true}, count)
+		if !errors.Is(err, state.ErrBadSnapshot) && !errors.Is(err, transfer.ErrTooSlow) {
 			return err
 		}
 	}
@@ -142,10 +149,13 @@ func (s *snapshots) download(ctx context.Context, id shard.ID, donor shard.NodeI
 	allow := func(next shard.Point) error { return s.node.giveWay(id, next) }
 	s.node.Threads.Busy(true)
 	defer s.node.Threads.Busy(false)
+	began := time.Now()
 	received := func(bytes int) {
 		count.Add(int64(bytes))
 		s.node.snapshotBytes.Add(uint64(bytes))
-		_ = s.moves.Wait(ctx, id, bytes) // The context also ends the transfer.
+		if !s.node.hurries(began) {
+			_ = s.moves.Wait(ctx, id, bytes) // The context also ends the transfer.
+		}
 	}
 	fetch := transfer.Fetch
 	if by.files {

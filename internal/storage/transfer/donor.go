@@ -43,6 +43,10 @@ type Options struct {
 	Allow func(shard.ID) bool
 	// MaxAge, unless it is zero, ends a snapshot that has been open for so long, since that keeps deleted rows on the disk.
 	MaxAge time.Duration
+	// MaxShipmentAge takes its place for whole files, whose deleted rows the receiver has yet to purge.
+	MaxShipmentAge time.Duration
+	// Renews lets a snapshot of rows go on past MaxAge, from the present files, while its shard has not changed.
+	Renews bool
 	// Purged returns the time before which all that was deleted has left the store's files, and
 	// whether that is so long ago that they must not travel.
 	Purged func() (until time.Time, overdue bool)
@@ -143,7 +147,7 @@ func (d *Donor) admit(req request, throttle *Throttle) (*session, error) {
 		return nil, err
 	}
 	// Taking the snapshot flushes the shard, which would let its log be trimmed.
-	d.opts.Hold(req.Shard, applied, holdTime)
+	d.opts.Hold(req.Shard, applied, d.heldFor(holdTime))
 	capture := d.opts.Store.Snapshot
 	if req.Format == state.ShipmentFormat {
 		capture = d.opts.Store.ShipRows
@@ -151,17 +155,25 @@ func (d *Donor) admit(req request, throttle *Throttle) (*session, error) {
 			capture, ses.purged = d.opts.Store.Ship, until
 		}
 	}
-	if ses.snapshot, err = capture(req.Shard); err != nil {
+	snap, err := capture(req.Shard)
+	if err != nil {
 		d.leave(ses, true)
 		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	d.publish(ses)
+	ses.renews = d.opts.Renews && req.Format == state.Format
+	d.publish(ses, nil, snap)
 	return ses, nil
+}
+
+// heldFor shortens a hold where deleted data must go soon, since a held log keeps that too.
+func (d *Donor) heldFor(wanted time.Duration) time.Duration {
+	const holdsPerMaxAge = 8
+	return min(wanted, cmp.Or(d.opts.MaxAge/holdsPerMaxAge, wanted))
 }
 
 // give sends a session's snapshot from cursor on, and waits to hear that it came.
 func (d *Donor) give(ctx context.Context, s *stream, ses *session, cursor state.Cursor, throttle *Throttle) error {
-	snap := ses.snapshot
+	snap := d.snapshotOf(ses)
 	var age []byte
 	if !ses.purged.IsZero() {
 		age, _ = binary.Append(nil, binary.LittleEndian, unpurged(time.Since(ses.purged)))
@@ -169,19 +181,22 @@ func (d *Donor) give(ctx context.Context, s *stream, ses *session, cursor state.
 	if err := s.send(encode(offerFrame, offer{ses.id, snap.Point, snap.Time}, age)); err != nil {
 		return err
 	}
-	send := d.sender(s, ses.shard, snap.Point.Position, holdTime, throttle)
+	send := d.sender(s, ses.shard, throttle, d.holder(ses.shard, snap.Point.Position, d.heldFor(holdTime)))
 	var frame []byte
 	for {
 		var err error
 		frame, cursor, err = snap.Read(beginFrame(frame, chunkFrame), cursor, throttle.chunkBytes(ses.shard))
+		if errors.Is(err, state.ErrClosed) && d.lapsed(ses) {
+			if snap, err = d.renew(ses, snap); err != nil {
+				return errors.Join(err, refuse(s, err))
+			}
+			continue
+		}
 		if err == nil && len(frame) == headerBytes {
 			if d.opts.Allow(ses.shard) {
 				break
 			}
 			err = errors.New("its copy is no longer fit to give")
-		} else if limit := d.opts.MaxAge; limit > 0 && time.Since(ses.began) > limit {
-			err = fmt.Errorf("%w: it has been read for over %v, and --erase-within allows no more; raise that, or use a faster link", ErrTooSlow, limit.Round(time.Second))
-			return errors.Join(err, refuse(s, err))
 		}
 		if err != nil {
 			err = fmt.Errorf("%w: %w", ErrRefused, err)
@@ -192,7 +207,7 @@ func (d *Donor) give(ctx context.Context, s *stream, ses *session, cursor state.
 			return err
 		}
 	}
-	d.opts.Hold(ses.shard, snap.Point.Position, holdTime)
+	d.opts.Hold(ses.shard, snap.Point.Position, d.heldFor(holdTime))
 	if err := s.send(beginFrame(frame, endFrame)); err != nil {
 		return err
 	}
@@ -200,10 +215,19 @@ func (d *Donor) give(ctx context.Context, s *stream, ses *session, cursor state.
 	return err
 }
 
-// sender returns a function that writes a frame as fast as the budget and the throttle
-// allow. For as long as it writes, it keeps the shard's log after a position.
-func (d *Donor) sender(s *stream, id shard.ID, after shard.Position, ttl time.Duration, throttle *Throttle) func(context.Context, []byte) error {
+// holder returns a function that keeps the shard's log after a position, for as long as it is called.
+func (d *Donor) holder(id shard.ID, after shard.Position, ttl time.Duration) func() {
 	var held time.Time
+	return func() {
+		if time.Since(held) > ttl/4 {
+			held = time.Now()
+			d.opts.Hold(id, after, ttl)
+		}
+	}
+}
+
+// sender returns a function that writes a frame as fast as the budget and the throttle allow, and calls hold as it goes.
+func (d *Donor) sender(s *stream, id shard.ID, throttle *Throttle, hold func()) func(context.Context, []byte) error {
 	return func(ctx context.Context, b []byte) error {
 		budget := d.opts.Budget
 		if throttle.urgent(id) {
@@ -217,10 +241,7 @@ func (d *Donor) sender(s *stream, id shard.ID, after shard.Position, ttl time.Du
 			if err := errors.Join(throttle.Wait(ctx, id, n), budget.WaitN(ctx, n)); err != nil {
 				return err
 			}
-			if time.Since(held) > ttl/4 {
-				held = time.Now()
-				d.opts.Hold(id, after, ttl)
-			}
+			hold()
 			if err := s.write(b[:n]); err != nil {
 				return err
 			}

@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -170,7 +172,12 @@ func (d *Donor) givePast(ctx context.Context, s *stream, payload []byte, throttl
 	if err := s.send(encode(offerFrame, offer{Point: last}, nil)); err != nil {
 		return err
 	}
-	send := d.sender(s, want.Shard, last.Position, pastHoldTime, throttle)
+	began, hold := time.Now(), d.holder(want.Shard, last.Position, d.heldFor(pastHoldTime))
+	send := d.sender(s, want.Shard, throttle, func() {
+		if time.Since(began) < d.heldFor(math.MaxInt64) { // Then it takes its chance with the purges.
+			hold()
+		}
+	})
 	for frame := []byte(nil); last.Position < want.Through; {
 		entries, err := d.opts.Log.Read(want.Shard, last.Position+1, want.Through, throttle.chunkBytes(want.Shard))
 		if len(entries) == 0 {
@@ -181,7 +188,7 @@ func (d *Donor) givePast(ctx context.Context, s *stream, payload []byte, throttl
 			frame = append(binary.AppendUvarint(frame, uint64(len(e.Bytes()))), e.Bytes()...)
 		}
 		if last = entries[len(entries)-1].Point; last.Position == want.Through {
-			d.opts.Hold(want.Shard, want.Through, holdTime) // The receiver asks for those entries next, and the snapshot's hold may have run out.
+			d.opts.Hold(want.Shard, want.Through, d.heldFor(holdTime)) // The receiver asks for those entries next, and the snapshot's hold may have run out.
 		}
 		if err := send(ctx, s.seal(frame)); err != nil {
 			return err
@@ -195,7 +202,7 @@ func (d *Donor) startOfPast(want span) (shard.Point, error) {
 	if d.opts.Log == nil || want.Version != protocolVersion || want.Shard >= shard.MaxShards || !d.opts.Allow(want.Shard) {
 		return shard.Point{}, ErrRefused
 	}
-	d.opts.Hold(want.Shard, want.After, pastHoldTime)
+	d.opts.Hold(want.Shard, want.After, d.heldFor(pastHoldTime))
 	base := d.opts.Log.Extent(want.Shard).Base
 	switch {
 	case base.Position > want.Through || d.opts.Store.Position(want.Shard) < want.Through:

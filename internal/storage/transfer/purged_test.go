@@ -3,9 +3,6 @@ package transfer
 import (
 	"bytes"
 	"errors"
-	"os"
-	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -38,11 +35,7 @@ func TestDeletedRowsTravelOnlyWithTheirAgeAndUntilTheyAreOverdue(t *testing.T) {
 		if check(t, err); contents(t, to) != contents(t, from) {
 			t.Fatal("the copy differs")
 		}
-		files, _ := filepath.Glob(filepath.Join(dir, "*.sst"))
-		came := slices.ContainsFunc(files, func(path string) bool {
-			data, _ := os.ReadFile(path)
-			return bytes.Contains(data, deleted)
-		})
+		came := filesHold(dir, deleted)
 		if dated := purged.Sub(until).Abs() < time.Minute; came == overdue || dated == overdue {
 			t.Errorf("overdue: %t; the deleted value came: %t, with the time %v", overdue, came, purged)
 		}
