@@ -6,4 +6,4 @@ The tester of storage read it in the code. The count that stops a loop of failed
 
 The count now starts again after a boot that has served for ten minutes.
 
-`TestOnlyRepairsInARowCount` checks that rule. No test runs a node for that long.
+`TestOnlyRepairsInARowCount` reports damage to a node of a running cluster whenever it is ready, with a shorter and a longer time in place of those minutes.

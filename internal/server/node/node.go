@@ -62,31 +62,26 @@ type Options struct {
 // maxRepairs bounds how often in a row a node starts over because its folder is damaged.
 const maxRepairs = 3
 
-// repairsInARow forgets the repairs before a boot that has served for long enough to show that they held.
-func repairsInARow(repairs int, served time.Duration) int {
-	if served >= repairHolds {
-		return 0
-	}
-	return repairs
-}
-
 // Run serves until ctx ends, and then hands its roles over. It returns an error
 // if the node cannot start, if its id is in use, or if its disk stops taking writes.
 // Damage that is found while running makes it start over, which repairs the folder.
-func Run(ctx context.Context, o Options) error {
+func Run(ctx context.Context, o Options) error { return runBoots(ctx, o, repairHolds, (*node).run) }
+
+// runBoots forgets the repairs before a boot that has served for holds, which shows that they held.
+func runBoots(ctx context.Context, o Options, holds time.Duration, boot func(*node, context.Context) error) error {
 	if o.Logger == nil {
 		o.Logger = slog.Default()
 	}
 	var badSector error
 	for repairs := 0; ; repairs++ {
 		n := &node{Options: o, repairing: repairs > 0, badSector: badSector, failed: make(chan error, 1), displaced: make(chan struct{}, 1)}
-		err := n.run(ctx)
+		err := boot(n, ctx)
 		n.close()
 		if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 			return nil
 		}
-		if n.servingSince != 0 {
-			repairs = repairsInARow(repairs, clock.Now().Sub(n.servingSince))
+		if n.servingSince != 0 && clock.Now().Sub(n.servingSince) >= holds {
+			repairs = 0
 		}
 		if badSector = n.badSector; errors.Is(err, errDisowned) && repairs < maxRepairs {
 			continue
