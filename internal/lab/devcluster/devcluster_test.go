@@ -240,3 +240,12 @@ func TestMachinesOnOneHostNameTheirNodesApart(t *testing.T) {
 		t.Errorf("the node gets %s", line)
 	}
 }
+
+func TestSuperviseRefusesANameThatIsAPath(t *testing.T) {
+	for _, m := range []Machine{{Host: "h", Name: "../x"}, {Host: "h", Name: "a/b"}, {Host: "h", Name: "/x"}, {Host: "../x"}} {
+		m.Dir, m.Nodes, m.Region, m.Bind, m.BasePort = t.TempDir(), 1, "r", loopback, 2000
+		if err := m.check(portRange{m.BasePort, 1}); err == nil || !strings.Contains(err.Error(), "no slash") {
+			t.Errorf("the name %q on the host %q gave %v", m.Name, m.Host, err)
+		}
+	}
+}

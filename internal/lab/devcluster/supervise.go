@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -107,6 +108,10 @@ func Supervise(ctx context.Context, m Machine, log *slog.Logger) (err error) {
 func (m Machine) check(ports portRange) error {
 	if m.Nodes < 1 || m.BasePort < 1 {
 		return errors.New("--nodes and --base-port must be at least 1")
+	}
+	// Earlier releases have made folders after a --host such as rack/machine.
+	if name := m.nodeName(0); !filepath.IsLocal(name) || m.Name != "" && name != filepath.Base(name) {
+		return fmt.Errorf("the node %q needs a folder of that name; give a --name with no slash", name)
 	}
 	if advertised, err := auth.ParseAdvertised(m.Advertise); err != nil {
 		return err
