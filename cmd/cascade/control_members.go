@@ -54,7 +54,10 @@ func membersCommand(use, short string, args int, change memberChange) *cobra.Com
 		if err != nil {
 			return err
 		}
-		return printMembers(cmd, members)
+		if err := printMembers(cmd, members); err != nil || change != nil {
+			return err
+		}
+		return store.CheckOwnName(cmd.Context(), members)
 	})
 }
 

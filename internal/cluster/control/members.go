@@ -44,7 +44,8 @@ type MemberInfo struct {
 	State   MemberState
 	Answers bool // Only Probe sets it.
 
-	id uint64 // Zero while it is only invited.
+	id      uint64 // Zero while it is only invited.
+	askedAt string // The address at which it gave the list, if it did.
 }
 
 func hostOf(urls []string) string {
@@ -71,7 +72,8 @@ func (c *Client) Members(ctx context.Context) ([]MemberInfo, error) {
 	if err != nil {
 		return nil, err
 	}
-	list, err := c.raft().MemberList(ctx, &etcdserverpb.MemberListRequest{Linearizable: true})
+	asked := c.pool.proven()
+	list, err := etcdserverpb.NewClusterClient(asked.conn).MemberList(ctx, &etcdserverpb.MemberListRequest{Linearizable: true})
 	if err != nil {
 		return nil, err
 	}
@@ -84,6 +86,9 @@ func (c *Client) Members(ctx context.Context) ([]MemberInfo, error) {
 		info := MemberInfo{Name: cmp.Or(m.Name, byPeer[peer].Name), Peer: peer, Listen: reachable(hostOf(m.ClientURLs), peer), State: Voting, id: m.ID}
 		if m.IsLearner {
 			info.State = Learning
+		}
+		if m.ID == list.GetHeader().GetMemberId() {
+			info.askedAt = asked.addr()
 		}
 		byPeer[peer] = info
 	}

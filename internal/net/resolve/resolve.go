@@ -54,6 +54,12 @@ func hostOf(addr string) (host, port string) {
 	return host, port
 }
 
+// IsName reports that HOST:PORT has a name to look up.
+func IsName(addr string) bool {
+	host, _ := hostOf(addr)
+	return host != ""
+}
+
 // Prepare looks up the name in addr in the background, unless it is known.
 func (s *Names) Prepare(addr string) {
 	s.mu.Lock()
