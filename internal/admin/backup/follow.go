@@ -41,9 +41,10 @@ type Archiver struct {
 	// timeFrom is the shard whose nodes are asked for the time.
 	timeFrom shard.ID
 
-	bases      *semaphore.Weighted // Those that are being taken.
-	complaints rate.Sometimes
-	ready      sync.Once
+	bases        *semaphore.Weighted // Those that are being taken.
+	complaints   rate.Sometimes
+	ready        sync.Once
+	keptVersions sync.Once
 }
 
 // Follow takes over the archive in a store, or starts one there. The caller must call Run.

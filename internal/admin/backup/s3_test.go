@@ -24,7 +24,7 @@ import (
 )
 
 // startS3 runs SeaweedFS on loopback with one bucket, and points the environment at it.
-func startS3(t *testing.T) {
+func startS3(t *testing.T) *minio.Client {
 	const id, secret = "tester", "the tester's secret"
 	dir, addr := t.TempDir(), devclustertest.FreeAddr(t)
 	config := filepath.Join(dir, "s3.json")
@@ -61,10 +61,28 @@ func startS3(t *testing.T) {
 	} {
 		t.Setenv(name, value)
 	}
+	return client
 }
 
 func TestS3(t *testing.T) {
-	startS3(t)
+	client := startS3(t)
+	t.Run("versioning", func(t *testing.T) {
+		ctx := t.Context()
+		store, err := depot.At("s3://versioned")
+		must(t, errors.Join(err, client.MakeBucket(ctx, "versioned", minio.MakeBucketOptions{}), client.EnableVersioning(ctx, "versioned")))
+		versions := func() (keys []string) {
+			for v := range client.ListObjectsIter(ctx, "versioned", minio.ListObjectsOptions{Prefix: "d/", WithVersions: true}) {
+				must(t, v.Err)
+				keys = append(keys, v.Key)
+			}
+			return keys
+		}
+		must(t, errors.Join(store.Create(ctx, "d/1", []byte("x")), store.Create(ctx, "d/2", []byte("x")), store.Remove(ctx, "d/1")))
+		before := versions()
+		if must(t, store.DropRemoved(ctx, "d", "3")); fmt.Sprint(before, versions()) != "[d/1 d/1 d/2] [d/2]" {
+			t.Errorf("the versions were %v, and are %v", before, versions())
+		}
+	})
 	t.Run("undoing mistakes", func(t *testing.T) { testUndoingMistakes(operator{t: t, dest: "s3://backups/a/b/", flags: keyFlags(t)}) })
 	t.Run("groups side by side", func(t *testing.T) { testGroupsSideBySide(operator{t: t, dest: "s3://backups/groups"}) })
 	t.Run("a second archiver fences the first", func(t *testing.T) {

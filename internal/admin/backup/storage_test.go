@@ -19,7 +19,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/admin/depot/depottest"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -175,23 +174,18 @@ func TestAnArchiverMakesUpForALostFile(t *testing.T) {
 // In a bucket with versioning, a delete that names no version only hides its file.
 func TestPruningFreesABucketWithVersioning(t *testing.T) {
 	c, server := oneShard(t), depottest.Start(t, depottest.Obeys)
-	bug := knownbug.Always(t, "versioned-bucket-keeps-pruned-files", "^pruning only hid")
-	var hidden, erased atomic.Int32
+	server.KeepVersions()
+	store := server.Bucket(t, "p")
+	var pruned atomic.Pointer[string]
 	server.Handle(func(r depottest.Request) depottest.Answer {
-		switch {
-		case r.Method != http.MethodDelete || !strings.Contains(r.Key, baseFolder(0)):
-		case r.URL.Query().Has("versionId"):
-			erased.Add(1)
-		default:
-			hidden.Add(1)
+		if r.Method == http.MethodDelete && strings.Contains(r.Key, baseFolder(0)) {
+			defer pruned.CompareAndSwap(nil, &r.Key)
 		}
 		return server.Do(r)
 	})
-	_, stop := follow(t, c, server.Bucket(t, "p"), FollowOptions{Retention: time.Second})
-	awaitThat(t, "a base is pruned", func() bool { return hidden.Load()+erased.Load() > 0 })
-	if must(t, stop()); erased.Load() == 0 {
-		bug.Errorf("pruning only hid %d bases", hidden.Load())
-	}
+	_, stop := follow(t, c, store, FollowOptions{Retention: time.Second})
+	awaitThat(t, "nothing is left of a pruned base", func() bool { return pruned.Load() != nil && server.Versions(*pruned.Load()) == 0 })
+	must(t, stop())
 }
 
 // A bucket's version of a file is a hash of its bytes. If a run stored those of an earlier one, a late upload could still replace them.

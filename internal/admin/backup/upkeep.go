@@ -3,6 +3,8 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
+	"path"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/admin/depot"
@@ -25,6 +27,7 @@ func (w *groupWriter) keepUp(ctx context.Context) error {
 			if err = w.prune(ctx, oldest); err == nil {
 				pruned = oldest
 			}
+			w.dropVersions(ctx, oldest)
 		}
 		if wait = period; err != nil && ctx.Err() == nil {
 			w.complain(err)
@@ -42,4 +45,15 @@ func (w *groupWriter) prune(ctx context.Context, oldest segmentNumber) error {
 		depot.RemoveAll(ctx, store, logFolder(w.group), old),
 		store.DropDrafts(ctx, baseFolder(w.group), old),
 	)
+}
+
+// dropVersions deletes what a bucket with versioning has kept of the pruned files. Its owner may forbid that, so a failure is told only once.
+func (w *groupWriter) dropVersions(ctx context.Context, oldest segmentNumber) {
+	for _, folder := range []string{baseFolder(w.group), logFolder(w.group)} {
+		if err := w.archive.store.DropRemoved(ctx, folder, path.Base(segmentName(w.group, oldest))); err != nil && ctx.Err() == nil {
+			w.keptVersions.Do(func() {
+				fmt.Fprintf(w.progress, "%v; while that lasts, a bucket with versioning keeps deleted data\n", err)
+			})
+		}
+	}
 }

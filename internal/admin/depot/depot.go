@@ -34,6 +34,8 @@ type Store interface {
 	Remove(ctx context.Context, name string) error
 	// DropDrafts deletes what has been stored of the unfinished files in dir, if stale picks them by the start of their names.
 	DropDrafts(ctx context.Context, dir string, stale func(name string) bool) error
+	// DropRemoved deletes the versions that the storage has kept of the removed files in dir that sort before a name.
+	DropRemoved(ctx context.Context, dir, before string) error
 	// Lock turns other writers away, where the storage has locks.
 	Lock(Sharing) (unlock func(), err error)
 	// Fences reports that the storage has locks or conditional writes. Without them, a write that was held up can replace a later one.

@@ -132,6 +132,9 @@ func (f Folder) DropDrafts(ctx context.Context, dir string, stale func(name stri
 	return RemoveAll(ctx, f, dir, func(name string) bool { return IsDraft(name) && stale(name) })
 }
 
+// DropRemoved implements Store.
+func (Folder) DropRemoved(context.Context, string, string) error { return nil }
+
 func unlessAbsent(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -44,8 +44,10 @@ func (s *Server) Do(r Request) Answer {
 	case r.Method == http.MethodPut:
 		return s.put(r, r.Data)
 	case r.Method == http.MethodDelete:
-		delete(s.files, r.Key)
+		s.remove(r.Key, query.Get("versionId"))
 		return Answer{Status: http.StatusNoContent}
+	case query.Has("versions"):
+		return s.listVersions(query.Get("prefix"))
 	case r.Key == "":
 		return s.list(query.Get("prefix"), query.Get("start-after"))
 	}

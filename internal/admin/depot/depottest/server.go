@@ -56,6 +56,7 @@ type Server struct {
 	mu      sync.Mutex
 	files   map[string][]byte
 	uploads map[string]*upload
+	removed map[string][]string // The ids of the versions that are left of each removed file. Nil without versioning.
 }
 
 // Start returns a server that ends with the test.
