@@ -42,10 +42,7 @@ func TestCollectionsAreRefusedInTimeBelowTheirLevel(t *testing.T) {
 	_, err = c.Backup(t.Context(), depot.Folder(dir), false)
 	must(t, err)
 	deleteTag(t, c, table{}, "u")
-	layout := *c.router.Layout()
-	layout.Level, layout.Version = shard.Level2, layout.Version+1000 // No node's layout replaces it.
-	held := New(route.New(&layout, route.Options{}), io.Discard)
-	defer held.router.Close()
+	held := heldAt(t, c, shard.Level2)
 
 	_, err = held.PlanTag(t.Context(), folder(dir), "u")
 	wantError(t, err, "need feature level 3")
@@ -91,4 +88,13 @@ func TestADonorThatFailedOnceIsTrustedAgain(t *testing.T) {
 			t.Errorf("it is asked last at first: %v, and an hour later: %v", atFirst, c.hasFailed("n0"))
 		}
 	})
+}
+
+// heldAt returns a client that takes a cluster to be at a lower level.
+func heldAt(t *testing.T, c *Cluster, level shard.Level) *Cluster {
+	layout := *c.router.Layout()
+	layout.Level, layout.Version = level, layout.Version+1000 // No node's layout replaces it.
+	held := New(route.New(&layout, route.Options{}), io.Discard)
+	t.Cleanup(func() { held.router.Close() })
+	return held
 }

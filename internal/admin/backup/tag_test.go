@@ -153,3 +153,16 @@ func TestADeleteAfterTheSearchOfATagsLogFailsTheWrite(t *testing.T) {
 		t.Errorf("%d ops ended with %v, want one and a conflict", len(ops), err)
 	}
 }
+
+func TestBelowLevel4ADeleteAfterTheSearchOfATagsLogIsMadeAgain(t *testing.T) {
+	c, gone, other := oneShard(t), []byte("{u}gone"), []byte("{u}other")
+	w := tagWriter{cluster: heldAt(t, c, shard.Level3), tag: []byte("u"), written: map[string]bool{}}
+	ops, _ := w.guarded([]tagStep{{ops: []shard.Op{{Kind: shard.OpPut, Key: gone}}}, {ops: []shard.Op{{Kind: shard.OpPut, Key: other, Value: []byte("v")}}}})
+	must(t, w.guardAbsent(t.Context(), ops))
+	put(t, c, string(gone))
+	must(t, c.write(t.Context(), shard.Op{Kind: shard.OpDelete, Key: gone}))
+	if err := w.commit(t.Context(), ops); !conflicts(err) {
+		t.Errorf("the write ended with %v, want a conflict", err)
+	}
+	exported(t, c).mustEqual(t, table{string(other): {value: "v"}})
+}

@@ -12,6 +12,8 @@ import (
 // maxTagWriteBytes holds 2 MiB of keys and values, with their framing.
 const maxTagWriteBytes = 5 << 19
 
+var errHasExisted error = wire.Refuse(wire.Conflict, "the key has existed")
+
 // tagWriter makes writes that fail if one of their keys is not as it was listed, or as the write before left it.
 type tagWriter struct {
 	cluster *Cluster
@@ -58,12 +60,37 @@ func (w *tagWriter) try(ctx context.Context, steps []tagStep) (fitted bool, _ er
 	if err := w.guardAbsent(ctx, ops); err != nil {
 		return true, err
 	}
-	at, err := w.cluster.commit(ctx, ops)
-	if err == nil {
-		w.writes, w.last = w.writes+1, at
-	}
+	err := w.commit(ctx, ops)
 	return !isTooLarge(err) || len(steps) == 1, err
 }
+
+// commit makes a guarded write. Below level 4 no condition covers the moment after the search of the log.
+// So it searches that afterwards, and deletes again each key that was written and deleted in it.
+func (w *tagWriter) commit(ctx context.Context, ops []shard.Op) error {
+	at, err := w.cluster.commit(ctx, ops)
+	if err != nil {
+		return err
+	}
+	if w.writes, w.last = w.writes+1, at; !slices.ContainsFunc(ops, adds) {
+		return nil
+	}
+	if err := w.searchLog(ctx, at-1); err != nil {
+		return err
+	}
+	var verdict error
+	for _, op := range ops {
+		if adds(op) && w.written[string(op.Key)] {
+			if err := w.cluster.write(ctx, shard.Op{Kind: shard.OpDelete, Key: op.Key, If: shard.IfVersion, Version: at}); err != nil && !conflicts(err) {
+				return err
+			}
+			verdict = errHasExisted
+		}
+	}
+	return verdict
+}
+
+// adds reports that an op's only condition is that its key is absent.
+func adds(op shard.Op) bool { return op.If == shard.IfVersion && op.Version == 0 }
 
 // write halves steps that are too much for one write. Only the primary knows what they would log and look up.
 func (w *tagWriter) write(ctx context.Context, steps []tagStep) error {
@@ -78,18 +105,21 @@ func (w *tagWriter) write(ctx context.Context, steps []tagStep) error {
 
 // guardAbsent fails if a key that some ops add has existed since the list. It has their conditions cover the time that follows.
 func (w *tagWriter) guardAbsent(ctx context.Context, ops []shard.Op) error {
-	adds := func(op shard.Op) bool { return op.If == shard.IfVersion && op.Version == 0 }
 	if !slices.ContainsFunc(ops, adds) {
 		return nil
 	}
-	if err := w.searchLog(ctx); err != nil {
-		return fmt.Errorf("read the tag's changes since the list: %w", err)
+	head, err := w.cluster.committed(ctx, shard.OfTag(w.tag, w.cluster.shards))
+	if err != nil {
+		return err
+	}
+	if err := w.searchLog(ctx, head); err != nil {
+		return err
 	}
 	for i, op := range ops {
 		switch {
 		case !adds(op):
 		case w.written[string(op.Key)]:
-			return wire.Refuse(wire.Conflict, "the key has existed")
+			return errHasExisted
 		case w.cluster.router.Layout().Level >= shard.Level4:
 			ops[i].If, ops[i].Version = shard.IfStillAbsent, w.searched
 		}
@@ -97,24 +127,23 @@ func (w *tagWriter) guardAbsent(ctx context.Context, ops []shard.Op) error {
 	return nil
 }
 
-func (w *tagWriter) searchLog(ctx context.Context) error {
+func (w *tagWriter) searchLog(ctx context.Context, through shard.Position) error {
 	id := shard.OfTag(w.tag, w.cluster.shards)
-	head, err := w.cluster.committed(ctx, id)
-	for err == nil && w.searched < head {
+	for w.searched < through {
 		result := w.cluster.ask(ctx, &wire.Request{Verb: wire.Follow, Shard: id, Tag: w.tag, After: w.searched, MaxAge: shard.MaxAge})
 		if result.Err != nil {
-			return result.Err
+			return fmt.Errorf("read the tag's changes since the list: %w", result.Err)
 		}
 		for _, entry := range result.Response.Entries {
 			for effect := range entry.Effects() {
-				if effect.Kind == shard.Put && effect.Under(w.tag) {
+				if entry.Position <= through && effect.Kind == shard.Put && effect.Under(w.tag) {
 					w.written[string(effect.Key)] = true
 				}
 			}
 		}
-		w.searched = result.Response.Position
+		w.searched = min(result.Response.Position, through)
 	}
-	return err
+	return nil
 }
 
 func (w *tagWriter) guarded(steps []tagStep) (ops []shard.Op, bytes int) {
