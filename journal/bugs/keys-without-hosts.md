@@ -4,8 +4,19 @@ Status: open.
 
 It is what remains of [a wider bug](gateway-key-signs-for-any-host.md). After a plain `cascade init`, or one of an earlier release, the holder of a node's or a gateway's key can pose as any host to a stock client that trusts `ca.crt`.
 
-No fix keeps two promises of the manual: `init` needs no host names, and stock clients connect by any server's `--advertise` name with their checks on.
-The holder of a folder can start a server with any such name, so a folder that keeps both can pass for any host. Letting nodes sign for gateways does not help, since they know a gateway only by that folder.
+**Tried.** Two defaults for the gateways' key were built. Each ran with three nodes, a gateway at `10.0.0.20` that advertised `redis.example.com`, and OpenSSL as the client.
+
+| The default | A client of the address | A client of the name | It passes for a node at `10.0.0.7` | A gateway of `c8817e44` |
+|---|---|---|---|---|
+| Any host, as now | connects | connects | yes | serves |
+| Only loopback | fails | fails | no | does not start |
+| Private networks and names | connects | fails | yes | does not start |
+
+**Why no default can do it.** The manual promises that `init` needs no host names, and that a stock client with `ca.crt` then reaches a gateway by its address or its `--advertise` name, with no further step.
+Take any host H. In one cluster the operator starts a gateway for H, and the client must accept it. In another, H is a node's, and a thief starts the same command with the same folder.
+The client sees the same `ca.crt`, name and certificate in both, so it accepts both.
+
+Only the nodes could tell the two apart, if they signed for gateways. But they do not know a load balancer's name or a future node's, and a gateway may share a node's machine, since a certificate names no port.
 
 Even with lists, a gateway's key signs for `node.cascade.internal`, or no Go client of `c8817e44` could use a gateway. So it passes for a node before those, and before stock clients that set that server name.
 

@@ -7,3 +7,4 @@ The tester of outside systems read that a kubelet gives a pod's `fsGroup` rights
 The node refused any such folder that was not private. It now makes its own folder private again if that has exactly this mode, and still refuses any other.
 
 `TestANoteOutlastsAKubeletsChangeOfRights` shows it. It has not run on Kubernetes.
+A trial gave every data folder and note of five nodes and three control members a kubelet's group and modes, while they ran and again after all were killed. They came back without their primary, with the last write and no complaint about a folder or a note.
