@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,10 +18,16 @@ func newImportCommand() *cobra.Command {
 		Short: "Store rows from JSON Lines, or copy a Redis or Valkey",
 		Long: `Store the rows in a file, or from standard input. The last line for a key wins. A
 bad line stops the import, with every line before it stored and none after it.` + linesHelp + fromHelp,
-		Args: cobra.MaximumNArgs(1),
+		Args: cobra.ArbitraryArgs, // recognizeImport counts them.
 	}
 	first := cmd.Flags().Int64("from-line", 1, "the `line` to start at, to go on with an earlier run")
 	target, source := newClusterFlag(cmd), newRedisSource(cmd)
+	cmd.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return cmd.Parent().FlagErrorFunc()(cmd, withoutValue(err))
+	})
+	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
+		return cmp.Or(source.check(cmd, args), recognizeImport(target, source, args))
+	}
 	cmd.RunE = target.withBulk(func(cmd *cobra.Command, cluster *backup.Cluster, args []string) (string, error) {
 		if source.from != "" {
 			return source.copy(cmd, target, cluster)
@@ -39,7 +46,11 @@ bad line stops the import, with every line before it stored and none after it.` 
 		if err := cluster.AwaitStrays(cmd.Context()); err != nil {
 			return "", err
 		}
-		done, err := cluster.Import(cmd.Context(), input, backup.Line(*first))
+		run := cluster.Import
+		if cmd.Flags().Changed("from-line") {
+			run = cluster.ImportAgain
+		}
+		done, err := run(cmd.Context(), input, backup.Line(*first))
 		if err != nil && done.Rows > 0 {
 			err = fmt.Errorf("%w\nEvery line through %d is stored. To go on, run it again with --from-line %d", err, done.Through, done.Through+1)
 		}

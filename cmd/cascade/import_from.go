@@ -8,9 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 
@@ -61,24 +59,10 @@ func newRedisSource(cmd *cobra.Command) *redisSource {
 	flags.StringVar(&s.certificate, "from-cert", "", "`file` with a certificate to show the server")
 	flags.StringVar(&s.key, "from-key", "", "`file` with that certificate's key")
 	cmd.MarkFlagsRequiredTogether("from-cert", "from-key")
-	cmd.PreRunE = s.check
 	return s
 }
 
 func (s *redisSource) live() bool { return strings.Contains(s.from, "://") }
-
-// passwordPattern finds the user and password of anything like a URL.
-var passwordPattern = regexp.MustCompile(`:.+@`)
-
-// withoutPasswords hides those of a command line in an error. A URL that is mistyped or misplaced is quoted as a file or an argument.
-func withoutPasswords(text string, args []string) string {
-	for _, arg := range args {
-		if secret := passwordPattern.FindString(arg); secret != "" {
-			text = strings.NewReplacer(secret, ":...@", strings.Trim(strconv.Quote(secret), `"`), ":...@").Replace(text)
-		}
-	}
-	return text
-}
 
 func (s *redisSource) check(cmd *cobra.Command, args []string) error {
 	switch flags := cmd.Flags(); {

@@ -33,11 +33,7 @@ func run() int {
 		defer func() { _ = queue.Sync() }()
 	}
 	if err := root.ExecuteContext(ctx); err != nil {
-		text := err.Error()
-		if cmd.Name() == "import" {
-			text = withoutPasswords(text, os.Args)
-		}
-		fmt.Fprintln(root.ErrOrStderr(), "cascade:", text)
+		fmt.Fprintln(root.ErrOrStderr(), "cascade:", err)
 		return exitCode(err)
 	}
 	return 0

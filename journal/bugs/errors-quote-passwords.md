@@ -9,7 +9,7 @@ A URL with no scheme or no `--from` was printed whole. So were an `AWS_ENDPOINT_
 
 **Cause.** Only the parsers of well-formed URLs took care to quote nothing.
 
-**Fix.** A refusal of `AUTH` loses its arguments. The last error of `import` hides the password of anything like a URL on its command line. The other two errors no longer quote the value.
+**Fix.** A refusal of `AUTH` loses its arguments. `import` [quotes only the words that it has recognized](misplaced-password-is-quoted.md). The other two errors no longer quote the value.
 
 **Cost.** The error of a missing `--key-file` does not repeat its path.
 

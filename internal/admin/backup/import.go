@@ -31,6 +31,16 @@ func (c *Cluster) AwaitStrays(ctx context.Context) error {
 // line, with every line before it stored and none after it. Even with an error, the
 // result says where to go on from.
 func (c *Cluster) Import(ctx context.Context, r io.Reader, first Line) (Loaded, error) {
+	return c.importLines(ctx, r, first, first > 1)
+}
+
+// ImportAgain is Import for a run that follows an interrupted one, even if from the first line. From a pipe, it
+// stores the lines after one that continues a key of another type, and fails at the end unless one of them has replaced that key.
+func (c *Cluster) ImportAgain(ctx context.Context, r io.Reader, first Line) (Loaded, error) {
+	return c.importLines(ctx, r, first, true)
+}
+
+func (c *Cluster) importLines(ctx context.Context, r io.Reader, first Line, again bool) (Loaded, error) {
 	takesCollections := sync.OnceValue(func() error { return c.requireLevel3(ctx, "the input has collections") })
 	if file, ok := r.(io.ReaderAt); ok && c.router.Layout().Level < shard.Level3 && hasCollection(ctx, file, first) && takesCollections() != nil {
 		return Loaded{Through: first - 1}, takesCollections()
@@ -65,7 +75,7 @@ func (c *Cluster) Import(ctx context.Context, r io.Reader, first Line) (Loaded, 
 		}
 		return err
 	}
-	return c.load(ctx, first-1, source, func(_ context.Context, done Loaded) error {
+	return c.load(ctx, nil, holdbackFor(ctx, r, again), first-1, source, func(_ context.Context, done Loaded) error {
 		through.Store(int64(done.Through))
 		return nil
 	})

@@ -2,13 +2,13 @@ package backup
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -65,13 +65,30 @@ func TestAnImportGoesOnWithinACollectionThatALaterLineHasReplaced(t *testing.T) 
 {"key":"k","value":"v"}
 `
 	c := oneShard(t)
-	bug := knownbug.Always(t, "rerun-of-import-is-refused", "^line 2: it continues the key")
 	for _, first := range []Line{1, 2, 1} {
-		if _, err := c.Import(t.Context(), strings.NewReader(text), first); first == 1 {
-			must(t, err)
-		} else if err != nil {
-			bug.Error(err)
-		}
+		_, err := c.Import(t.Context(), strings.NewReader(text), first)
+		must(t, err)
+		_, err = c.Import(t.Context(), io.MultiReader(strings.NewReader(text)), first) // As from a pipe.
+		must(t, err)
 		exported(t, c).mustEqual(t, table{"k": {value: "v"}})
+	}
+}
+
+func TestALineThatIsHeldBackFailsUnlessItsKeyIsReplaced(t *testing.T) {
+	const text = `{"key":"replaced","type":"set","continues":true,"members":[{"name":"a"}]}
+{"key":"replaced","value":"v"}
+{"key":"theirs","type":"set","continues":true,"members":[{"name":"b"}]}
+{"key":"later","value":"v"}
+`
+	c, want := oneShard(t), table{"replaced": {value: "v"}, "theirs": {value: "a program's"}}
+	_, err := c.Import(t.Context(), want.lines(), 1)
+	must(t, err)
+	for _, input := range []io.Reader{strings.NewReader(text), io.MultiReader(strings.NewReader(text))} {
+		done, err := c.ImportAgain(t.Context(), input, 1)
+		if wantError(t, err, `line 3: it continues the key "theirs"`); done.Through != 2 {
+			t.Errorf("the import reports line %d as its last, want 2", done.Through)
+		}
+		exported(t, c).mustEqual(t, want)
+		want["later"] = cell{value: "v"} // Nobody can look ahead in a pipe.
 	}
 }

@@ -42,13 +42,10 @@ func (l *Loaded) add(more Loaded) {
 // wins. If source fails, all that it emitted is stored first.
 //
 // An interrupted load does not wait for source, which may be blocked on a pipe.
-func (c *Cluster) load(ctx context.Context, before Line, source func(emitter) error, stored func(context.Context, Loaded) error) (Loaded, error) {
-	return c.loadWith(ctx, nil, before, source, stored)
-}
-
-// loadWith takes a restore's locks, by shard. A batch is stored only under its lock, and a shard without one gets none.
-func (c *Cluster) loadWith(
-	ctx context.Context, locks []*lock, before Line, source func(emitter) error, stored func(context.Context, Loaded) error,
+//
+// A restore gives its locks, by shard. A batch is then stored only under its lock, and a shard without one gets none.
+func (c *Cluster) load(
+	ctx context.Context, locks []*lock, held *holdback, before Line, source func(emitter) error, stored func(context.Context, Loaded) error,
 ) (Loaded, error) {
 	in := new(inbox)
 	in.changed.L = &in.mu
@@ -57,10 +54,11 @@ func (c *Cluster) loadWith(
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { in.close(ctx.Err()) })()
 	go func() { in.close(source(in.put)) }()
+	var stillHeld error
 	for done, r := (Loaded{Through: before}), (round{}); ; {
 		var err error
 		if r, err = in.take(r); len(r.rows) == 0 {
-			return done, err
+			return done, cmp.Or(err, stillHeld)
 		}
 		var types keyTypes
 		if locks == nil { // A restore meets only its own rows.
@@ -68,12 +66,12 @@ func (c *Cluster) loadWith(
 				return done, err
 			}
 		}
-		kept, badLine := r.merge(types, locks != nil)
+		kept, badLine := r.merge(types, locks != nil, held)
 		if err := c.writeItems(writing, r.rows, locks); err != nil {
 			return done, err
 		}
 		done.add(kept)
-		done.Through = max(done.Through, kept.Through)
+		done.Through, stillHeld = held.limit(max(done.Through, kept.Through))
 		if err := cmp.Or(stored(writing, done), badLine); err != nil {
 			return done, err
 		}

@@ -85,7 +85,7 @@ func (r *restore) storePart(ctx context.Context, part shard.ID, newer map[string
 	}
 	var rows int64
 	counted := time.Now()
-	done, err := r.loadWith(ctx, r.locks, r.counts[part], source, func(ctx context.Context, done Loaded) error {
+	done, err := r.load(ctx, r.locks, new(holdback), r.counts[part], source, func(ctx context.Context, done Loaded) error {
 		t.rows.Add(done.Rows - rows)
 		if rows = done.Rows; time.Since(counted) < checkpointEvery {
 			return nil

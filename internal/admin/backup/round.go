@@ -3,7 +3,6 @@ package backup
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -29,8 +28,8 @@ func (r *round) continued() (keys [][]byte) {
 }
 
 // merge leaves one row for each key, so that batches may commit in any order. It drops all from a row that
-// continues a key of another type. If distinct, no string's key comes twice, as in a backup.
-func (r *round) merge(stored keyTypes, distinct bool) (kept Loaded, _ error) {
+// continues a key of another type, unless it is held back. If distinct, no string's key comes twice, as in a backup.
+func (r *round) merge(stored keyTypes, distinct bool, held *holdback) (kept Loaded, _ error) {
 	rows, index, now := r.rows, map[string]int{}, clock.Wall()
 	r.rows = rows[:0]
 	for n, row := range rows {
@@ -39,9 +38,10 @@ func (r *round) merge(stored keyTypes, distinct bool) (kept Loaded, _ error) {
 		if repeated {
 			had, exists = r.rows[i].Type, true
 		}
-		switch {
-		case row.continues && exists && row.Type != had:
-			return kept, fmt.Errorf("line %d: it continues the key %.100q, which is of another type", r.lines[n], row.Key)
+		switch misfits := row.continues && exists && row.Type != had; {
+		case held.takes(row, r.lines[n], misfits && !repeated):
+		case misfits:
+			return kept, continuesAnotherType(r.lines[n], row.Key)
 		case !repeated:
 			if !distinct || row.Type.IsCollection() {
 				index[string(row.Key)] = len(r.rows)

@@ -42,7 +42,7 @@ func TestALateRunForAGroupCutsNoCollectionShort(t *testing.T) {
 			return emit(it, line)
 		})
 	}
-	_, err = late.loadWith(t.Context(), late.locks, 0, firstLine, func(context.Context, Loaded) error { return nil })
+	_, err = late.load(t.Context(), late.locks, new(holdback), 0, firstLine, func(context.Context, Loaded) error { return nil })
 	must(t, err)
 	_, err = c.Restore(t.Context(), folder(dir), true)
 	must(t, err)

@@ -1,0 +1,83 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/cascade-kv/cascade/internal/sys/textfile"
+)
+
+// holdback has the lines that continue a stored key of another type, and that a later line may make void by replacing the key.
+// A killed import may have stored that later line already. The zero value holds none back.
+type holdback struct {
+	mayBeReplaced func(key []byte, after Line) bool
+	lines         map[string]Line // The first for each key.
+}
+
+// takes reports that a row must not be stored. It sees every row, in order.
+func (h *holdback) takes(row item, line Line, misfits bool) bool {
+	_, held := h.lines[string(row.Key)]
+	switch {
+	case !row.continues:
+		delete(h.lines, string(row.Key))
+		return false
+	case !held && misfits && h.mayBeReplaced != nil && h.mayBeReplaced(row.Key, line):
+		h.lines[string(row.Key)] = line
+		return true
+	}
+	return held
+}
+
+// limit returns the last line, of those through one, before which none is held back. Its error is that of the next.
+func (h *holdback) limit(through Line) (_ Line, err error) {
+	for key, line := range h.lines {
+		if line <= through {
+			through, err = line-1, continuesAnotherType(line, []byte(key))
+		}
+	}
+	return through, err
+}
+
+func continuesAnotherType(line Line, key []byte) error {
+	return fmt.Errorf("line %d: it continues the key %.100q, which is of another type", line, key)
+}
+
+// holdbackFor looks ahead in a file, once it has to. It cannot in a pipe, where only a run that follows another hopes for the best.
+func holdbackFor(ctx context.Context, r io.Reader, again bool) *holdback {
+	h := &holdback{mayBeReplaced: func([]byte, Line) bool { return again }, lines: map[string]Line{}}
+	file, ok := r.(io.ReaderAt)
+	if !ok {
+		return h
+	}
+	if _, err := file.ReadAt(make([]byte, 1), 0); err != nil && !errors.Is(err, io.EOF) {
+		return h
+	}
+	var replaced map[xxh3.Uint128]Line
+	h.mayBeReplaced = func(key []byte, after Line) bool {
+		if replaced == nil {
+			replaced = lastReplacements(ctx, file, after)
+		}
+		return replaced[xxh3.Hash128(key)] > after
+	}
+	return h
+}
+
+// lastReplacements returns the last line that replaces each key which a line from first on has continued, by a hash of the key.
+func lastReplacements(ctx context.Context, file io.ReaderAt, first Line) map[xxh3.Uint128]Line {
+	last := map[xxh3.Uint128]Line{}
+	_, _ = readLines(textfile.NewReader(io.NewSectionReader(file, 0, math.MaxInt64)), first, func(row item, line Line) error {
+		if key := xxh3.Hash128(row.Key); row.continues {
+			last[key] = cmp.Or(last[key], line)
+		} else if last[key] != 0 {
+			last[key] = line
+		}
+		return ctx.Err()
+	}) // The import would not get past a bad line either.
+	return last
+}
