@@ -11,6 +11,7 @@ func TestAPrimaryLeavesAFullMachineAndReturnsOnceItHasRoom(t *testing.T) {
 		starve a 200ms
 		contend a 8
 		within 6s primary=b writable=yes sets=1
+		expect shed-load=a
 		within 15s a.member=no
 		starve a 0s              # it keeps up as a follower
 		during 75s primary=b a.member=no

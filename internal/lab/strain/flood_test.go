@@ -11,6 +11,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
+	"regexp"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -29,7 +31,12 @@ var (
 	floodOrder = flag.String("flood-order", "", "flood RESP only after this CS.ORDER (default: both)")
 )
 
-const floodMemory = 256 << 20
+const (
+	floodMemory = 256 << 20
+	busyFor     = 40 * time.Second
+)
+
+var gaveUp = regexp.MustCompile(`time=(\S+) .* reason="it has been busy for ` + busyFor.String())
 
 // wantOnlyShedding fails the test if a request failed for any reason but overload.
 func wantOnlyShedding(t *testing.T, f bench.Figures) {
@@ -82,9 +89,22 @@ func TestHotShardWithSlowFollowers(t *testing.T) {
 }
 
 func TestFloodThroughRESP(t *testing.T) {
+	left := []mix{{1, "ALL"}, {0, "ALL"}, {0.1, "ALL"}, {1, "SHARD"}, {0.1, "SHARD"}}
+	for len(left) > 0 {
+		mixes := left
+		left = nil
+		t.Run("cluster", func(t *testing.T) { left = floodPrimary(t, mixes) })
+	}
+}
+
+// floodPrimary floods a new cluster with each mix, which must move no shard. But the mixes outlast busyFor, after which
+// a primary that has been busy throughout must hand over. It then returns the mixes that it has not reached.
+func floodPrimary(t *testing.T, mixes []mix) []mix {
 	r := start(t, devcluster.Options{Nodes: 5, Memory: floodMemory})
-	load, primary := r.startLoad(), r.Nodes[0]
-	for _, m := range []mix{{1, "ALL"}, {0, "ALL"}, {0.1, "ALL"}, {1, "SHARD"}, {0.1, "SHARD"}} {
+	load, primary, began := r.startLoad(), r.Nodes[0], time.Now()
+	handovers := 0
+	for ; len(mixes) > 0 && handovers == 0; mixes = mixes[1:] {
+		m := mixes[0]
 		if *floodOrder != "" && m.order != *floodOrder {
 			continue
 		}
@@ -100,10 +120,27 @@ func TestFloodThroughRESP(t *testing.T) {
 		if wantOnlyShedding(t, f); flood.answered.Load() == 0 || most > floodMemory*5/4 {
 			t.Error("want progress, in bounded memory")
 		}
+		if r.gaveUpAfter(primary, began.Add(busyFor)) {
+			handovers = r.Spec.Shards
+		}
 	}
 	r.awaitFresh(r.Nodes...)
-	r.wantNoFailover()
+	r.wantOnlyHandovers(handovers)
 	load.finish()
+	return mixes
+}
+
+// gaveUpAfter reports that a node has logged, after a time, that it hands over for having been busy for busyFor.
+func (r *rig) gaveUpAfter(n *devcluster.Node, earliest time.Time) bool {
+	log, err := os.ReadFile(n.Log)
+	r.must(err)
+	found := gaveUp.FindSubmatch(log)
+	if found == nil {
+		return false
+	}
+	at, err := time.Parse(time.RFC3339, string(found[1]))
+	r.must(err)
+	return at.After(earliest)
 }
 
 // replies counts what RESP connections got.

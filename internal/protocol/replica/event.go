@@ -8,6 +8,7 @@ type EventKind string
 // The kinds of Event.
 const (
 	TookOver    EventKind = "took over"
+	ShedLoad    EventKind = "could not keep up, and asked a member to take over"
 	SteppedDown EventKind = "stepped down"
 	Resigned    EventKind = "found that its disk has gone back"
 	Evicted     EventKind = "evicted a member"

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -94,8 +95,19 @@ func (p *primary) shedLoad() bool {
 	if !p.relieves(heir) {
 		return false
 	}
+	if !p.toldLoad {
+		p.toldLoad = true
+		p.copy.Note(replica.ShedLoad, heir.Node, p.causeOfLoad())
+	}
 	heir.peer.Send(wire.Control, p.copy.ID, &wire.Handover{Epoch: p.copy.Config().Epoch})
 	return true
+}
+
+func (p *primary) causeOfLoad() string {
+	if p.lasted(p.node.load.busySince) {
+		return "it has been busy for " + overloadAfter.String()
+	}
+	return "other programs fill its machine"
 }
 
 // noteLoss finds out whether the links to both secondaries keep stalling, while this node's steps are on time.

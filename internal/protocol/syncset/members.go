@@ -42,6 +42,7 @@ type roster struct {
 	inheritedStall bool           // Its predecessor made no progress, and offered it the shard.
 	inheritedLoss  bool           // Its predecessor was slow, and it has yet to show that its own links are sound.
 	inheritedWrite bool           // Its predecessor may or may not have confirmed one in its log.
+	toldLoad       bool           // It has said why its load makes it hand over.
 	search         search
 	course         course
 	dismissals     map[shard.NodeID]shard.Instant
