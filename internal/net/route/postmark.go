@@ -41,19 +41,19 @@ func (s *stamper) translate(mark shard.Postmark) shard.Postmark {
 		s.clock.askAt = 0
 	}
 	// The trip is only an estimate, so it is not added to a grace that has room for it already.
-	best, trip := s.clock.best, s.clock.usualTrip(s.distance, s.now)
+	best, trip := s.clock.best, s.clock.usualTrip(s.distance, mark.Sent)
 	yields := max(mark.Yields, min(mark.Yields, mark.Sent.Add(firstGrace)).Add(trip))
 	return shard.Postmark{Sent: s.clock.least.arrival(mark.Sent), Yields: best.read.Add(yields.Sub(best.answered))}
 }
 
 // usualTrip trusts the table's distance only as far as the samples bear it out, since any excess adds to the grace.
-func (k *nodeClock) usualTrip(distance time.Duration, now shard.Instant) time.Duration {
+func (k *nodeClock) usualTrip(distance time.Duration, sent shard.Instant) time.Duration {
 	if k.trip == 0 {
 		return 0
 	}
 	trip := max(k.trip, min(distance, k.least.trip(), k.best.trip()))
 	trip = min(trip, cmp.Or(k.quickest, trip))
-	if !k.seasoned && (k.answeredAt == 0 || now.Sub(k.answeredAt) > trip) {
+	if !k.seasoned && (k.answeredAt == 0 || sent.Sub(k.answeredAt) > trip) {
 		return 0 // All that it has measured may be one queue, which has gone since.
 	}
 	return trip

@@ -221,3 +221,17 @@ func TestEveryAnswerToAWriteMeasuresTheTrip(t *testing.T) {
 		}
 	}
 }
+
+// A script whose hang-up is unclear sends all its writes with one postmark, and they must not bar each other.
+func TestAPostmarkMeansTheSameAfterALull(t *testing.T) {
+	const trip = 200 * time.Millisecond
+	now := clock.Now()
+	k := newNodeClock(queuedReading(now.Add(-trip), trip))
+	k.observe(queuedReading(now, trip))
+	k.noteAnswer(now.Add(-trip), now)
+	mark := shard.Postmark{Sent: now, Yields: now.Add(firstGrace)}
+	first, next := (&stamper{clock: &k, now: now}).translate(mark), (&stamper{clock: &k, now: now.Add(time.Second)}).translate(mark)
+	if next != first {
+		t.Errorf("it was %v, and then %v", first, next)
+	}
+}
