@@ -9,9 +9,10 @@ Status: fixed. No release has it.
 **Cause.** Measurements that are taken close together can all meet one queue, and they were trusted for good.
 
 **Fix.** Until its readings span 10 s, a connection allows for a trip only within that trip's length of an answer to a write. A refusal as overtaken counts as an answer, so the repeat has the allowance.
+That goes by the postmark's own time. It first went by the attempt's, and after a stall 2 of 6 far TLS scripts then yielded to their own earlier writes.
 
 **Cost.** In a connection's first 10 s, a far write of a hot key that follows a lull is refused once, and takes another round trip.
 
 **What is left.** A write that is sent just as the queue ends cannot be told from [one of a far server](write-within-the-grace-lands-later.md).
 
-**Tests.** `TestAQueueAtAConnectionsStartAddsNoLastingGrace` and `TestEveryAnswerToAWriteMeasuresTheTrip`. Both also fail if no trip is ever allowed for.
+**Tests.** `TestAQueueAtAConnectionsStartAddsNoLastingGrace` and `TestEveryAnswerToAWriteMeasuresTheTrip`. Both also fail if no trip is ever allowed for. `TestAPostmarkMeansTheSameAfterALull` has the scripts.

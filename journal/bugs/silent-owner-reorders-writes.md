@@ -1,6 +1,6 @@
 # A cluster client's writes can swap if their first owner stands still
 
-Status: open. No server can avoid it.
+Status: open. No server can avoid it without failing other clients' writes.
 
 **Found by** reading the code, as the rest of [the bug with drains](owner-change-reorders-writes.md).
 
@@ -10,6 +10,7 @@ The same can happen when ioredis sends a closed connection's commands to several
 
 **Why no node can order them.** The new owner gets the same bytes as from a client that has nothing under way elsewhere, and is promised to serve that one while the old owner is silent.
 An old owner that gets the first write late cannot tell it from another client's, which was sent later and must run. Nothing names a client on both connections.
+An owner that was only paused or behind knows when the write arrived, and could fail it if its key has been written since. That [was built](../changes-of-owner.md) for drains. It kept the order of 56,811 keys with 90 errors, but fails every other client of a hot key too.
 
 Wait for a write's reply before the next write to its key, or send both in one pipeline or transaction.
 
