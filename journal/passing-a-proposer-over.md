@@ -15,7 +15,7 @@ A member that every proposal kept is a member of the forgotten config, whichever
 
 - It lists only members that the proposer kept, and no joiner. Any other node may lack a commit.
 - A swap is sent only once its witnesses have saved the members that it drops, so the usual quorum reports them all.
-- The intent has a digest of the next witnesses. If those are the same, that quorum also shows that no second swap followed.
+- The intent has a digest of the next witnesses. It must match the present ones, the holders or a roster. Those who answer must overlap any half of that list, which shows that no second swap followed.
 - The intent of a skipping swap keeps nobody, so nobody skips to the same epoch. Nor does that of a renewal.
 - A primary that skips begins a new term, so that its log outranks the forgotten start entry.
 

@@ -97,6 +97,9 @@ func (c *Core) Runs(configs []shard.Config) []shard.BootID {
 	}
 	runs := []shard.BootID{c.host.Self.Boot}
 	for _, config := range configs {
+		if u := c.unit(config.Shard); u != nil && u.set.MayHaveSeatedAJoiner(config) {
+			return nil
+		}
 		if m, listed := config.Listed(c.host.Self.Node); listed && !slices.Contains(runs, m.Boot) && c.host.Witness.Whole(m.Boot) {
 			runs = append(runs, m.Boot)
 		}

@@ -9,7 +9,7 @@ import (
 
 // A silent proposer may have won a swap that the restarted store has forgotten. But a member that all its
 // proposals kept is a member of that config too. So it takes over from both configs at once, by skipping the epoch
-// between (S10). The witnesses show that no later one followed, if both configs have the same ones.
+// between (S10). That config's witnesses show that no later one followed.
 
 // passStep is how far such a swap raises the epoch.
 const passStep = 2
@@ -72,11 +72,11 @@ func (s *Set) passing() []shard.Member {
 
 // passes reports that next is safe whatever became of a silent member's swap. If another config
 // would be, that one is proposed from now on.
-func (s *Set) passes(next shard.Config, silent shard.NodeID, plans shard.Plans) bool {
+func (s *Set) passes(next shard.Config, silent shard.NodeID, intent shard.Intent) bool {
 	config := s.copy.Config()
-	list, _ := s.witnessList()
-	plan, planned := plans.Of(silent)
-	if !planned || s.host.Level < shard.Level4 || plan.Witnesses != shard.DigestOf(list) || s.host.Now.Sub(s.declaration.heardAt) < recoveryGrace {
+	plan, planned := intent.Plans.Of(silent)
+	_, certain := s.nextWitnesses(plan, intent.Roster)
+	if !planned || s.host.Level < shard.Level4 || !certain || s.host.Now.Sub(s.declaration.heardAt) < recoveryGrace {
 		return false
 	}
 	kept := []shard.Member{s.host.Self} // Any other node may lack a commit of the forgotten epoch.

@@ -39,7 +39,10 @@ func (s *Set) Vouched(next shard.Config, vouches shard.Vouches) bool {
 	})
 	v.awaited, v.doubtsPrimary = nil, secondHand && !s.firstHand(config.Primary(), vouches) && s.host.Level >= shard.Level4
 	membersVouched := count(members, vouched) == len(members)
-	if membersVouched && !secondHand {
+	runsVouched := s.host.Level < shard.Level4 || !slices.ContainsFunc(config.Members, func(m shard.Member) bool {
+		return m.Boot != shard.NoBoot && !slices.Contains(vouches.Runs, m)
+	})
+	if membersVouched && runsVouched && !secondHand {
 		return true
 	}
 	intent, everyone := shard.Intent{Epoch: config.Epoch}, true
@@ -65,9 +68,15 @@ func (s *Set) Vouched(next shard.Config, vouches shard.Vouches) bool {
 		settled := !s.testimony(node).Swapping || s.testimony(node).Restart == s.declaration.restart
 		return vouched(node) || settled && (s.answeredIntact(node) || everyone && s.answered(node))
 	}
-	quorum := everyone || 2*count(members, s.answeredIntact) >= len(members) && len(list)-count(list, s.answeredIntact) < witnessQuorum(list)
+	quorum := everyone || 2*count(members, s.answeredIntact) >= len(members) && !s.halfUnheard(list)
 	unheard := slices.DeleteFunc(slices.Clone(intent.Nodes), knowsOfNone)
-	return membersVouched || known && quorum && (len(unheard) == 0 || len(unheard) == 1 && !secondHand && s.passes(next, unheard[0], intent.Plans))
+	// A later swap took a member or a joiner, and then another of those or half of the next witnesses.
+	noneListed := len(unheard) == 0 && count(members, knowsOfNone) == len(members)
+	if membersVouched { // If one speaks at second hand, uncorroborated has asked for the joiners.
+		return s.host.Level < shard.Level4 || secondHand || noneListed || len(unheard) == 1 && s.heardNextWitnesses(intent)
+	}
+	return known && quorum && (noneListed || s.heardNextWitnesses(intent)) &&
+		(len(unheard) == 0 || len(unheard) == 1 && !secondHand && s.passes(next, unheard[0], intent))
 }
 
 // answered reports that a node has testified since this one heard of the store's restart, and since its last absence.

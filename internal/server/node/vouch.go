@@ -101,12 +101,13 @@ func (n *node) vouchForStore(ctx context.Context) {
 	})
 }
 
-// nameRuns tells the store for which of its runs the node speaks, unless those are the named ones. It returns those that now are.
+// nameRuns tells the store for which of its runs the node speaks, unless those are the named ones. It returns those that now are,
+// or nil if it can speak for none.
 func (n *node) nameRuns(ctx context.Context, restart control.Restart, stored []shard.Config, named []shard.BootID) ([]shard.BootID, error) {
 	var runs []shard.BootID
 	n.engine.step(func(c *core.Core) { runs = c.Runs(stored) })
 	if runs == nil || slices.Equal(runs, named) {
-		return named, nil
+		return runs, nil
 	}
 	if err := n.store.NameRuns(ctx, restart, n.ID, runs); err != nil {
 		return named, err
@@ -114,9 +115,16 @@ func (n *node) nameRuns(ctx context.Context, restart control.Restart, stored []s
 	return runs, nil
 }
 
-// keepNamingRuns follows a process that draws a new boot, or that was unsure of an absence when it vouched.
+// keepNamingRuns follows a process that draws a new boot, or that was unsure of an absence or of a swap when it vouched.
 func (n *node) keepNamingRuns(ctx context.Context, restart control.Restart, stored []shard.Config, named []shard.BootID) {
 	for clock.Sleep(ctx, control.VouchGrace) == nil {
+		if named == nil { // A later config settles that swap.
+			later, err := n.checked(n.readConfigs)(ctx, stored)
+			if err != nil {
+				continue
+			}
+			stored = later
+		}
 		named, _ = n.nameRuns(ctx, restart, stored, named) // The next turn repeats a failure.
 	}
 }
