@@ -62,6 +62,8 @@ type StoreStatus struct {
 	Intact  bool        `json:"intact,omitempty"`  // Its folder has lost nothing since it last caught up.
 	// Whole says that its folder has had all of its runs, and has neither lost nor freed a copy.
 	Whole bool `json:"whole,omitempty"`
+	// Freed, if it has any shard, says that it is Whole but for those. It is given only while a rebuild is unfinished.
+	Freed shard.IDSet `json:"freed,omitempty"`
 	// Rebuilding stands in for the copies that a pulse leaves out. See NodeStatus.Rebuilding.
 	Rebuilding bool `json:"rebuilding,omitempty"`
 	// Boots are the runs whose writes its folder holds. They are given only while a rebuild is unfinished.

@@ -16,13 +16,15 @@ The flag then promotes the longest log, so it loses nothing if every node runs a
 | It was once the shard's member from another folder. | Its new copy has no proof from after that seat, so the folder looks like one that it had left. This holds while it is still arriving, too. | In two random runs. |
 | Its copy is still empty. | The rebuild's layout no longer shows it [arriving](merged-nodes-count-as-lost-disks.md), because the group needed it before the store was lost. In a cluster that is not wholly upgraded, the planner can also end that during the rebuild. | By reading. |
 
-**Options.** Neither was built, since each weakens a guard against [a real loss](stale-layout-refills-freed-copies.md), and the bug itself loses nothing.
+**Options.** These two were not built, since each weakens a guard against [a real loss](stale-layout-refills-freed-copies.md), and the bug itself loses nothing.
 
 - Saving the seats sooner only shortens the first gap. It would also put the record on the disk before a follower's log more often, and after a power loss a copy would then claim a proof that it no longer holds.
 - Marking a copy only while a rebuild is unfinished would close the first gap. But a node that slept through a rebuild from a stale layout would then refill its freed copy unmarked, and an earlier release drops the layout's sign that a rebuild is unfinished.
 
 **The second and third gaps are forced,** though not their length. In another run, an accepted loss promotes the two nodes while the members are stopped, and they confirm writes alone. They lose their folders with the store, start empty, and copy the shard from the returning members. Until a proof is saved, their folders show no more in the first run than in that one.
 
-The first and fourth are not forced, since those nodes have kept their folders. A fix needs a durable record of which shards each folder has freed, and under which layout.
+**What is fixed.** From feature level 4, a folder lists the shards that it has freed. For every other shard it counts as one that has freed nothing, as a new node's does. That closes the first and fourth gaps after moves and merges of other shards. `TestNewCopiesCountOnNodesThatHaveFreedOnlyOtherShards` and `TestAFolderListsItsFreedShardsOnlyIfItKnowsThemAll` show it.
+
+They stay open for a node that gets back a shard which it once freed, or that freed any before level 4. I meant to record the layout that took the shard, and to trust the node under any later one. That is unsafe: a move can be called off and begun again while the node hears only of its first start, and a rebuild from the layout between would take its refilled copy for complete.
 
 **Test.** `TestNodesWithNewCopiesHaveLostNoDisk` is expected to fail.

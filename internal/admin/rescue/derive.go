@@ -129,8 +129,8 @@ func (e evidence) whyBlind() string {
 // empty, or was only refilled from other copies, shows nothing if its node may have freed a copy
 // under a later layout.
 func (e evidence) intact(c Copy) bool {
-	node := c.Member.Node
-	return e.Status[node].Store.Intact && (e.original(c) || e.Status[node].Store.Whole || e.arriving(c)) && !e.left(c)
+	store := e.Status[c.Member.Node].Store
+	return store.Intact && (e.original(c) || store.Whole || store.Freed.HasOnlyOthers(e.id) || e.arriving(c)) && !e.left(c)
 }
 
 // primary returns the latest running primary, unless a log shows a later one.

@@ -43,6 +43,18 @@ func TestNodesThatWereArrivingWhenARebuildBeganHaveLostNoDisk(t *testing.T) {
 	}
 }
 
+func TestNewCopiesCountOnNodesThatHaveFreedOnlyOtherShards(t *testing.T) {
+	var none shard.IDSet
+	for freed, want := range map[shard.IDSet]error{none.With(1, 70): nil, none.With(0, 1): errMayLose, none: errMayLose} {
+		s := afterRestart("a", "b", "c", "d", "e")
+		s["d"].Copies[0].Last, s.past("e").Seats.Refilled = shard.Point{}, true
+		s["d"].Store.Freed, s["e"].Store.Freed = freed, freed
+		if _, err := s.evidence().derive(false); !errors.Is(err, want) {
+			t.Errorf("having freed %q: got %v, want %v", freed, err, want)
+		}
+	}
+}
+
 // d and e have their own disks, and have just been given the shard. No layout shows them arriving any more.
 func TestNodesWithNewCopiesHaveLostNoDisk(t *testing.T) {
 	bug := knownbug.Always(t, "new-copies-count-as-lost-disks", "a write could be on d e alone")

@@ -21,15 +21,17 @@ func (n *node) checkFirstRun(ctx context.Context, boot shard.BootID) error {
 // noteSurplus comes before the node can free a copy under a new layout.
 func (n *node) noteSurplus(old, next *placement.Layout) error {
 	kept := next.ShardsOf(n.ID)
-	if !slices.ContainsFunc(old.ShardsOf(n.ID), func(id shard.ID) bool { _, found := slices.BinarySearch(kept, id); return !found }) {
+	lost := slices.DeleteFunc(slices.Clone(old.ShardsOf(n.ID)), func(id shard.ID) bool { _, found := slices.BinarySearch(kept, id); return found })
+	if len(lost) == 0 {
 		return nil
 	}
-	return n.noteFreeing()
+	return n.noteFreeing(lost...)
 }
 
-// noteFreeing ends the folder's claim that an empty copy shows all that the node has acknowledged.
-func (n *node) noteFreeing() error {
-	return n.changeStanding(func(s *folder.Standing) { s.First = 0 })
+// noteFreeing ends the folder's claim that an empty copy of these shards shows all that the node has acknowledged.
+func (n *node) noteFreeing(ids ...shard.ID) error {
+	level := n.folder.Levels().Level
+	return n.changeStanding(func(s *folder.Standing) { *s = s.Freeing(level, ids...) })
 }
 
 // checkLastRun finds out whether the node has run from another folder since it last ran from this

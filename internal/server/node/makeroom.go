@@ -57,7 +57,7 @@ func (s *snapshots) makeRoom(ctx context.Context, id shard.ID, donor shard.NodeI
 	if s.download(ctx, id, donor, n.state.Position(id)+1, method{begin: begin, measures: true}, received) != nil {
 		return
 	}
-	if err := n.noteFreeing(); err != nil {
+	if err := n.noteFreeing(id); err != nil {
 		n.Logger.Warn("cannot save what a rebuild of the control store would need", "error", err)
 		return
 	}

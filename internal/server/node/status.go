@@ -82,7 +82,7 @@ func (n *node) statusAnd(inStep func([]wire.CopyStatus)) wire.NodeStatus {
 		inStep(status.Copies)
 	})
 	if status.Rebuilding() || status.Boot != 0 && n.layout.Load().Basis != 0 {
-		status.Store.Boots = n.folder.Boots()
+		status.Store.Boots, status.Store.Freed = n.folder.Boots(), n.folder.Standing().OnlyFreed()
 	}
 	n.misfits.explain(status.Copies)
 	n.reads.explainLocks(status.Copies)

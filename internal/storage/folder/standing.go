@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"os"
@@ -25,6 +26,27 @@ type Standing struct {
 	First shard.BootID `json:"first,string,omitempty"`
 	// Left says that the node has run from another folder since then.
 	Left bool `json:"left,omitempty"`
+	// Freed has every shard that the node may have freed since FreedSince, which was its First.
+	Freed      shard.IDSet  `json:"freed,omitempty"`
+	FreedSince shard.BootID `json:"freed_since,string,omitempty"`
+}
+
+// Freeing returns the standing to save before some copies are freed. Below Level4 it
+// keeps no list, since an earlier release could run again and free more.
+func (s Standing) Freeing(level shard.Level, ids ...shard.ID) Standing {
+	if since := cmp.Or(s.First, s.FreedSince); since != 0 && (level >= shard.Level4 || s.Freed != "") {
+		s.Freed, s.FreedSince = s.Freed.With(ids...), since
+	}
+	s.First = 0
+	return s
+}
+
+// OnlyFreed returns Freed if the folder has never had to catch up, and otherwise nothing.
+func (s Standing) OnlyFreed() shard.IDSet {
+	if s.CaughtUp != s.FreedSince {
+		return ""
+	}
+	return s.Freed
 }
 
 // Standing returns what was last saved, or zeros if that is missing or damaged.
