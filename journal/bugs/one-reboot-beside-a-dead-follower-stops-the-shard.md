@@ -11,7 +11,7 @@ Status: open.
 | Option | Result |
 |---|---|
 | Excuse two such nodes wherever a write needs three disks | Built in the simulator, where it ends the wait. But the two commit a start entry even with no removal, and their epoch was given out again in three seeds of three. `TestS10MembersThatRanOnWaitForTheWitnessOfARestoredOne` guards against that. |
-| The same, and skip their epochs | Not built. They can swap any number of times, and the write after a removal is still lost. |
+| The same, and skip their epochs | Not built. A gap as wide as a rebuild's would outrun their swaps. But the write after a removal is still lost, and the higher epoch would then overwrite its last copy. |
 | Three witnesses for a lone member's swap | Not built. Two surviving hosts of four or five would then serve no reads, and would need an accepted loss to write again. |
 
 A group of six does not wait here. Nor does one whose control store keeps its majority, since the member is then replaced first.
