@@ -227,6 +227,23 @@ func TestS10ALargeGroupRecoversWithoutItsDeadFollowers(t *testing.T) {
 	`)
 }
 
+// The power fails before any follower has synced an entry of the new epoch.
+func TestS10ALargeGroupWaitsForAMemberThatHadJustJoined(t *testing.T) {
+	tell(t, `
+		cluster nodes=10
+		put k=old                => confirmed
+		backup a b
+		kill c
+		within 3s members=a,b,f7
+		put k=new                => confirmed
+		crash *
+		rollback-silently a b
+		restart-store 1
+		start a b c f1 f2 f3 f4 f5 f6
+		during 15s a,b,c.serving=no
+	`)
+}
+
 func TestS10AFollowerThatHasVouchedIsNotWaitedFor(t *testing.T) {
 	tell(t, `
 		cluster

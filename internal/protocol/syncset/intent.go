@@ -56,7 +56,7 @@ func (s *Set) intend(joiners ...shard.NodeID) {
 	if s.witnessed() {
 		return
 	}
-	// In a large group the members usually do. The others are asked if too few of those run, or once they are late.
+	// In a large group the members usually do. The others are asked about a joiner, if too few of those run, or once they are late.
 	asked, running, patience := shard.Nodes(s.copy.Config().Members), 1, Tick
 	for _, node := range asked {
 		if p := s.host.Peers.Get(node); node != s.host.Self.Node && !p.Lost(witnessPatience+s.cohort.backlog()) && !s.inLossyRegion(node) {
@@ -70,7 +70,7 @@ func (s *Set) intend(joiners ...shard.NodeID) {
 	}
 	witnesses, _ := s.witnessList()
 	small := witnessQuorum(witnesses) == shard.MinSet
-	wide := small || running < shard.MinSet || s.host.Now.Sub(d.since) >= patience+s.cohort.backlog()
+	wide := small || s.followersToTell() > 0 || running < shard.MinSet || s.host.Now.Sub(d.since) >= patience+s.cohort.backlog()
 	if wide == d.wide && !d.claiming.due(s) {
 		return
 	}
@@ -144,6 +144,9 @@ func (s *Set) witnesses(node shard.NodeID) bool {
 func (s *Set) witnessed() bool {
 	members := shard.Nodes(s.copy.Config().Members)
 	list, known := s.witnessList()
+	if s.awaitsFollowers() {
+		return false
+	}
 	return 2*count(members, s.witnesses) > len(members) || known && len(s.testimonies.heard)+1 >= witnessQuorum(list) && count(list, s.witnesses) >= witnessQuorum(list)
 }
 

@@ -15,5 +15,8 @@ type Blind struct {
 // Half of a large group soon holds each commit (S13), so there only the unheard ones and the members count.
 func (b Blind) MayHideASwap(members int, holders []shard.NodeID) bool {
 	quorum := witnessQuorum(holders)
-	return (2*b.Members > members || b.Members > 0 && b.Members+b.Followers >= quorum) && b.Unheard+shard.FullSet >= quorum
+	return (2*b.Members > members || b.Members > 0 && b.Members+b.Followers >= quorum) && b.Unheard > dispensable(holders)
 }
+
+// dispensable returns how many unheard nodes a group is always excused. That is none or fewer in a small one.
+func dispensable(holders []shard.NodeID) int { return witnessQuorum(holders) - shard.FullSet - 1 }
