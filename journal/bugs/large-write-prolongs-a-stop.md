@@ -8,6 +8,20 @@ Status: open.
 
 **Cause.** The server waits for the rest of a pipeline. A client that has finished has sent the same bytes as one whose next packet was lost, and closing on that one makes it repeat its writes.
 
-**Why it stays.** The wait prevents a wrong answer. Serving newcomers meanwhile would never end under load, since each could need the same wait. Leaving them in the kernel's queue would keep a load balancer from trying another server. Neither was built.
+**Why the wait must stay.** Take one client that has finished, and one whose link holds the rest of its pipeline for just under 1.5 s. Behind a proxy, not even their acknowledgements differ until then.
+So a server that answers the second must also stay for the first. A gateway is promised to take no new connection after the signal, so it must refuse clients meanwhile. Its Redis port is free at once, and a successor may listen there without waiting for the exit.
+
+**The attempts.** A node has no such promise, so two builds went on serving during the wait. The first puts off closing its ports until the wait is over, or until another large write comes. The second serves only commands under 1,200 bytes, and leaves larger ones unrun until it closes.
+Each was stopped three times just after a write of 2 KB, on five nodes. In the second case, clients behind a load balancer went on making such a write every 0.6 s, each on a new connection.
+
+| Build | One write: stop, and time refused | Steady writes: stop, and time refused | Writes that failed in each stop |
+|---|---|---|---|
+| The last release | 0.4 s, 0.2 s | 0.3 s, 0.2 s | 0 |
+| As it is | 1.8 s, 1.7 s | 1.8 s, 1.7 s | 0 |
+| Closing is put off | 1.9 s, 0.3 s | 2.2 s, 1.6 s | 0 |
+| Small commands are served | 1.8 s, 0.3 s | 1.7 s, 0.2 s | 2 |
+
+A large write that comes during the wait can only be run, which needs a wait of its own, or be cut, or be refused. The three rows are those choices.
+The first attempt helps only a node that gets less than about one large write a second, and can take a stop to over 3 s, where the manual promises about two. The second fails clients that have another server to go to, for the sake of those that the restart will refuse anyway. Neither was kept.
 
 **Test.** `TestAStopDoesNotWaitForAClientThatHasItsReply`, which is expected to fail.
