@@ -20,7 +20,8 @@ The manual promises both that each expiry is a logged delete which feeds show, a
 | The same entry, behind a feature level | A copy reads nothing when it applies an entry, so it could not name the keys. Feeds and notifications promise each one's delete. Not built. |
 | Ten times as many deletes in each tick | Tried with 400,000 keys on three busy cores. The scan was answered after 6.9, 6.5 and 2.3 s, against 6.5, 6.3, 6.7 and 2.8 s. Another client's longest put rose from 0.1 to 0.3-0.6 s. The time goes to applying the deletes on each member. |
 | Delete the whole tag | That works only if no key of it lives on, and a change feed would show another kind of change. |
-| Leave the due rows out of the page | The answer would not be the state at its position, and a copy with a slower clock could show them again. |
+| Leave the due rows out of the page | Built, and tried twice with 400,000 keys on two cores. The scan was answered after 0.3 s, against 2.6 and 6.6 s. But it showed an empty tag at positions 433 and 441, and the deletes were logged up to 852 and 853. So the answer was not the state at its position, and a copy with a slower clock could show the keys again. |
+| The same, after one entry which says that all keys due by a time are hidden | No copy would show them again. But the read would still not have waited for their deletes, and a feed would disagree with it for those 400 positions. Not built. |
 | Answer with an empty page and a cursor | Clients take an empty page for the end. |
 
 **Tests.** `TestAScanAsksForABatchOfTheDeletesInItsWay` shows the first part. `TestAScanIsAnsweredDuringAMassExpiry` is expected to fail.
