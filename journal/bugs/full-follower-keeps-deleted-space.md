@@ -1,6 +1,6 @@
 # A full follower took the deletes and still did not get their space back
 
-Status: fixed.
+Status: open with many shards.
 
 **Found by** the tester of [the fix for full followers](k25-full-follower-misses-deletes.md), of which it is what is left.
 
@@ -35,4 +35,14 @@ Those followers took most of the test's 40 s, since all shards tried a patch in 
 
 None of those runs stuck. The last known way was that a rewrite [spent the room](reserve-spent-before-deletes.md) before the deletes came. With the reserve that covers it, none of 11 runs on three busy cores did.
 
+**What is left.** Those runs had 16 shards. With 86, on two cores, the follower was still full and stale 40 s after the deletes in 2 runs of 11. The others served within 7 s.
+In one of the two it had 0.75 MiB free, which is just what a patch must leave. In the other it had 1 MiB, which is what a compaction must leave, and 78 of its shards were stale. Their logs show nearly all patches failing within a second, for lack of room.
+
+By the code, the reserve file grows only while the disk is not full, and is not made again once a compaction has asked for it. A follower goes on taking puts after that, so it lacks the reserve that a member has.
+Rewrites that free nothing then take the disk down to their limit. A few patches take it down to theirs, which is lower, and so no compaction can give back what they have deleted.
+
+One attempt took the failed patches for the cause, since each is followed by a rest of over a minute. It gave such a shard a random rest that a success could end. The follower then stuck in 4 runs of 12, each time at the patches' limit, so it was not kept.
+Still to try: keep part of the last room from compactions until deletes have come, or count the reserve that is missing in the limit at which the disk is exhausted.
+
 **Tests.** `TestUncompactedFlushesGiveTheirSpaceBack` and `TestAFullFollowerOfManyShardsGivesItsSpaceBack`.
+`TestACompactionFitsWhereAPatchStops` is expected to fail. It shows only the two limits, and the second test with 86 shards shows the whole.
