@@ -10,9 +10,17 @@ disjoint sets of nodes may each swap, one before a restart and one after it, the
 if the first had died. So the sets must meet. Two members may go on alone, which forces the second wait. And if one member could go on with one follower, then after
 any restart of the store all nodes but one would have to answer. Half, rounded down, is the compromise.
 
-One thing is left to try. A member that restarts while the others keep their quorum without it cannot have made the store forget, so it need record no restart.
-That would confine the second wait to restarts of a majority. It needs the member to ask the others before it starts Raft, and to cast no vote until it has caught up.
-Or, with Raft as it is, all members could show that they are still in the term of its last entry, which covers only a member that did not lead. Either would spare only two members that die before they have vouched, so neither was built.
+A restart of one control member of three can make the store forget. Let it commit a swap with the second while the third lags, and then go back. It elects the third, and the swap is gone although those two ran on. So a member may leave its restart unrecorded only if it shows that its new vote has decided nothing.
+
+That was built as a trial. A member recorded no restart if it had applied an entry of its own, and all the others were then serving in the term that its log ended in. A majority of them would not do, since a deposed leader can still be in that term. On three embedded members:
+
+| Who restarted | Restarts recorded |
+|---|---|
+| A follower | 0 of 4 |
+| The leader, with an election while it was away | 4 of 4 |
+| Two members | 4 of 4 |
+
+It was not kept. It does nothing for a leader that dies, and spares only two members that die before they have vouched. It would also hide a rollback that is caught today: a member that goes back, votes and is killed before its record would find its own term at the next start. That needs one more durable mark in the folder, and was not built.
 
 A second reader found that this proves some wait, but not these two. A third reading closes that gap for the cases that the tests play, since the other side of each is promised too.
 
@@ -22,7 +30,7 @@ A second reader found that this proves some wait, but not these two. A third rea
 | One follower, in a group of six | Two members and two followers | The same |
 | Every follower, after the whole store has restarted | Two members | Evict it before that restart, and on three hosts confirm writes |
 
-In the first two, the store has not restarted yet, but nobody knows that it will not. `TestS10TwoMembersGoOnWithMostNodesAfterARestartOfTheStore` plays their other side. What is not forced is the second wait after a restart of a minority of the store, and the idea above remains untried.
+In the first two, the store has not restarted yet, but nobody knows that it will not. `TestS10TwoMembersGoOnWithMostNodesAfterARestartOfTheStore` plays their other side. What is not forced is the second wait after a restart of a minority of the store, where that has decided no election.
 
 A witness must save the intent, so one whose disk hangs counts as down. The tester of the protocol's fixes showed that with four hung disks of six. In the simulator `status` gives the same reason, and `TestP5OutlastsFourHungDisksOfSix` shows the wait.
 
