@@ -22,6 +22,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/bench"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -102,8 +103,8 @@ func TestFloodThroughRESP(t *testing.T) {
 func floodPrimary(t *testing.T, mixes []mix) []mix {
 	r := start(t, devcluster.Options{Nodes: 5, Memory: floodMemory})
 	load, primary, began := r.startLoad(), r.Nodes[0], time.Now()
-	handovers := 0
-	for ; len(mixes) > 0 && handovers == 0; mixes = mixes[1:] {
+	handedOver := false
+	for ; len(mixes) > 0 && !handedOver; mixes = mixes[1:] {
 		m := mixes[0]
 		if *floodOrder != "" && m.order != *floodOrder {
 			continue
@@ -120,14 +121,34 @@ func floodPrimary(t *testing.T, mixes []mix) []mix {
 		if wantOnlyShedding(t, f); flood.answered.Load() == 0 || most > floodMemory*5/4 {
 			t.Error("want progress, in bounded memory")
 		}
-		if r.gaveUpAfter(primary, began.Add(busyFor)) {
-			handovers = r.Spec.Shards
-		}
+		handedOver = r.gaveUpAfter(primary, began.Add(busyFor))
 	}
 	r.awaitFresh(r.Nodes...)
-	r.wantOnlyHandovers(handovers)
+	if handedOver {
+		r.wantOneHandover()
+	} else {
+		r.wantNoFailover()
+	}
 	load.finish()
 	return mixes
+}
+
+// wantOneHandover allows one takeover of each shard. The first primary still has the flood's connections,
+// so it alone may then be replaced, as any saturated secondary is.
+func (r *rig) wantOneHandover() {
+	r.t.Helper()
+	var takeovers, evictions int
+	for i, n := range r.Nodes[:shard.FullSet] {
+		c := r.status(n).Counts
+		takeovers, evictions = takeovers+int(c.Takeovers), evictions+int(c.Evictions)
+		seats := r.copies(n, func(c wire.CopyStatus) bool { _, listed := c.Config.Listed(n.ID); return listed })
+		if c.Alarms > 0 || i == 0 && c.Evictions > 0 || i > 0 && seats < r.Spec.Shards {
+			r.t.Errorf("%s has %d seats, and counts %d evictions and %d alarms", n.Name, seats, c.Evictions, c.Alarms)
+		}
+	}
+	if takeovers > r.Spec.Shards || evictions > r.Spec.Shards {
+		r.t.Errorf("%d shards had %d takeovers and %d evictions", r.Spec.Shards, takeovers, evictions)
+	}
 }
 
 // gaveUpAfter reports that a node has logged, after a time, that it hands over for having been busy for busyFor.

@@ -130,15 +130,8 @@ func (r *rig) parentOf(n *devcluster.Node) *devcluster.Node {
 // wantNoFailover fails the test if any sync set has changed.
 func (r *rig) wantNoFailover() {
 	r.t.Helper()
-	r.wantOnlyHandovers(0)
-}
-
-// wantOnlyHandovers allows so many takeovers in all.
-func (r *rig) wantOnlyHandovers(allowed int) {
-	r.t.Helper()
 	for _, n := range r.Nodes[:shard.FullSet] {
-		c := r.status(n).Counts
-		if allowed -= int(c.Takeovers); allowed < 0 || c.Evictions+c.Alarms > 0 {
+		if c := r.status(n).Counts; c.Takeovers+c.Evictions+c.Alarms > 0 {
 			r.t.Errorf("%s counts %d takeovers, %d evictions and %d alarms", n.Name, c.Takeovers, c.Evictions, c.Alarms)
 		}
 	}
