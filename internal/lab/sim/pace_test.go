@@ -2,12 +2,14 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // eachWay runs a test with new copies that come as snapshots, and with ones that are
@@ -120,6 +122,32 @@ func pauseNewcomers(t *testing.T, c *cluster) {
 	}
 	if gap := load.longestGap(); gap > 100*time.Millisecond {
 		t.Errorf("writes stopped for %v", gap)
+	}
+}
+
+func TestAPausedNewcomerFinishesOnlyItsBegunCopyForErasure(t *testing.T) {
+	t.Parallel()
+	c := calmCluster(t, shape{nodes: 5, shards: 4})
+	p, spare := c.newPlanner(), c.layout.Holders(0)[1]
+	p.order(func(l *placement.Layout) error { return l.Retire(placement.Drained, spare) })
+	load := c.newLoad(20*time.Millisecond, 10_000)
+	c.advance(15 * time.Second)
+	load.stopped = true
+	p.order(func(l *placement.Layout) error { l.Policy.Rate = placement.MinRate; return l.Restore(spare) })
+	newcomer := c.byID[spare].process
+	count := func(holds func(wire.CopyStatus) bool) int {
+		return len(slices.DeleteFunc(newcomer.core.Copies(), func(s wire.CopyStatus) bool { return !holds(s) }))
+	}
+	serves := func(s wire.CopyStatus) bool { return s.Serving }
+	c.await(time.Minute, time.Millisecond, func() bool {
+		return count(func(s wire.CopyStatus) bool { return strings.Contains(s.Problem, "installing") }) > 0
+	})
+	p.order(func(l *placement.Layout) error { l.Policy.Paused = true; return nil })
+	c.advance(20 * time.Second)
+	before := count(serves)
+	newcomer.input(func() { newcomer.core.FinishCopies(true) })
+	if c.advance(10 * time.Second); before != 0 || count(serves) != 1 {
+		t.Errorf("%d copies served, and then %d: %+v", before, count(serves), newcomer.core.Copies())
 	}
 }
 

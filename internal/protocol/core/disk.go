@@ -8,6 +8,9 @@ import (
 // SetDisk takes the newest measurement of the node's disk.
 func (c *Core) SetDisk(disk wire.DiskStatus) { c.host.Disk = disk }
 
+// FinishCopies says whether half-built copies must go on despite a pause of the planner, to hear of what has been deleted.
+func (c *Core) FinishCopies(must bool) { c.trees.FinishCopies(must) }
+
 // SetContention takes the newest measurement of its processors. Before Level4 some nodes could not
 // read it, and would pass for having empty machines.
 func (c *Core) SetContention(by wire.Contention) {

@@ -143,8 +143,14 @@ func (b *Branch) Review() {
 
 // halted reports that a pause stops this copy, which has never caught up.
 func (b *Branch) halted() bool {
+	if b.node.finishes && b.copy.Committed().Position != 0 {
+		return false
+	}
 	return b.copy.Proven() == 0 && !b.copy.IsMember() && b.host.Layout.Halted(b.copy.ID, b.host.Self.Node)
 }
+
+// FinishCopies says whether the copies that have data go on despite a pause.
+func (n *Node) FinishCopies(must bool) { n.finishes = must }
 
 // withdraw gives up both sources.
 func (b *Branch) withdraw() {

@@ -32,6 +32,7 @@ type Node struct {
 	relentedAt  map[*peer.Peer]shard.Instant // When each last offered to feed a copy that it had refused.
 	routes      []*route
 	reviewDue   bool          // The routes must decide before this step ends.
+	finishes    bool          // See FinishCopies.
 	watched     bool          // Some branch may have watchers.
 	toldAt      shard.Instant // When they were last told of progress.
 	progress    wire.Progress // Built here, as feed is.

@@ -25,6 +25,11 @@ func (n *node) eraseWithin() time.Duration { return cmp.Or(n.EraseWithin, Defaul
 
 func (n *node) purgePeriod() time.Duration { return n.eraseWithin() / purgesPerPromise }
 
+func (n *node) purgePoll() time.Duration { return min(n.purgePeriod()/10, maxPurgePoll) }
+
+// maxUnpurged is the greatest age of the deleted rows in files that are sent whole.
+func (n *node) maxUnpurged() time.Duration { return n.purgePeriod() * 3 / 2 }
+
 // hurries reports that a snapshot must drop its pace, so as to finish before its donor has to erase what it holds.
 func (n *node) hurries(began time.Time) bool { return time.Since(began) > n.purgePeriod()/2 }
 
@@ -47,6 +52,8 @@ type purges struct {
 	past time.Time
 	// shipped is the same for saved.Shipped.
 	shipped time.Time
+	// kept has, for each snapshot that is being given or taken, the time since which its files may hold what was deleted.
+	kept []time.Time
 	// unerased counts the files for the operator that are older than Options.EraseWithin.
 	unerased atomic.Int64
 }
@@ -68,7 +75,7 @@ func (p *purges) erasedUntil() time.Time {
 	if p.saved.ErasedUntil.IsZero() {
 		return time.Time{}
 	}
-	return earliest(p.saved.ErasedUntil, p.past, earliest(p.saved.Pasts[:]...), p.shipped, p.saved.Shipped)
+	return earliest(p.saved.ErasedUntil, p.past, earliest(p.saved.Pasts[:]...), p.shipped, p.saved.Shipped, earliest(p.kept...))
 }
 
 func (p *purges) noteShipment(purged time.Time) {
@@ -83,7 +90,7 @@ func (n *node) purged() (until time.Time, overdue bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	until = earliest(p.saved.Began, p.saved.Shipped, p.shipped)
-	return until, time.Since(until) > n.purgePeriod()*3/2
+	return until, time.Since(until) > n.maxUnpurged()
 }
 
 // publish adds the pasts and shipments that have come since its last call to a record, and makes that the current one.
@@ -128,8 +135,7 @@ func (n *node) lastOutdated(entries []shard.Entry) (last shard.Position) {
 // purgeInTurn keeps the promise of Options.EraseWithin. The folder remembers the last purge,
 // so restarts put none off.
 func (n *node) purgeInTurn(ctx context.Context) {
-	period := n.purgePeriod()
-	poll := min(period/10, maxPurgePoll)
+	period, poll := n.purgePeriod(), n.purgePoll()
 	insist := func(step func() error) {
 		for ctx.Err() == nil {
 			err := step()
@@ -152,6 +158,7 @@ func (n *node) purgeInTurn(ctx context.Context) {
 	turnLog := func(record *folder.Purge, seal *replica.Mark) {
 		insist(n.state.Flush)
 		insist(func() error { return n.log.Forget(ctx, *seal) })
+		record.Pasts[0] = earliest(record.Pasts[0], n.oldestEntry()) // It may have been held, or have come late.
 		insist(func() (err error) {
 			*seal, err = n.log.Seal(ctx)
 			return err
@@ -162,13 +169,14 @@ func (n *node) purgeInTurn(ctx context.Context) {
 		since := time.Since(from)
 		return since >= span || since < 0 // The clock may have been set back.
 	}
+	n.awaitFirstProofs(ctx, min(poll, 2*shard.MaxAge))
 	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, poll) {
 		n.purges.unerased.Store(int64(len(n.folder.OverwrittenBefore("", time.Now().Add(-n.eraseWithin())))))
 		next := n.purges.publish(last)
 		switch {
 		case passed(period, last.Began):
 			if next.Began = time.Now(); last.Sealed != 0 {
-				next.ErasedUntil = last.Began
+				next.ErasedUntil = n.fedUntil(last.ErasedUntil, last.Began)
 			}
 			turnLog(&next, &next.Sealed)
 			insist(func() error { return n.state.Expunge(ctx) })

@@ -276,6 +276,7 @@ func (n *node) serve(boot shard.BootID) {
 	n.tasks.Go(func() { n.watchDisk(ctx) })
 	n.tasks.Go(func() { n.reclaimSpace(ctx) })
 	n.tasks.Go(func() { n.purgeInTurn(ctx) })
+	n.tasks.Go(func() { n.finishOldCopies(ctx) })
 	witness.start(ctx)
 	n.tasks.Go(func() { jobs.run(ctx) })
 	n.tasks.Go(func() { n.vetStore(ctx, boot) })

@@ -56,11 +56,11 @@ func newSnapshots(ctx context.Context, n *node) *snapshots {
 		measures:   measures{dueAt: map[shard.ID]shard.Instant{}},
 		moves:      transfer.NewThrottle(n.paceOf(n.ID)),
 		donor: transfer.NewDonor(transfer.Options{
-			Store: n.state, Log: n.log, Hold: n.log.Hold, Budget: budget, Allow: allow, Purged: n.purged,
+			Store: n.state, Log: n.log, Hold: n.log.Hold, Budget: budget, Allow: allow, Purged: n.purged, Keeps: n.keepsFiles,
 			// The log that a snapshot holds stays for a period more. Shipped files may be a period and a half old already.
 			MaxAge: n.purgePeriod() * 3 / 2, MaxShipmentAge: n.purgePeriod(), Renews: true,
 		}),
-		backups: transfer.NewDonor(transfer.Options{Store: n.state, Budget: budget, Allow: allow, Purged: n.purged, MaxAge: 2 * n.purgePeriod()}),
+		backups: transfer.NewDonor(transfer.Options{Store: n.state, Budget: budget, Allow: allow, Purged: n.purged, Keeps: n.keepsFiles, MaxAge: 2 * n.purgePeriod()}),
 	}
 }
 
@@ -157,10 +157,11 @@ func (s *snapshots) download(ctx context.Context, id shard.ID, donor shard.NodeI
 			_ = s.moves.Wait(ctx, id, bytes) // The context also ends the transfer.
 		}
 	}
-	fetch := transfer.Fetch
+	fetch, deletedSince := transfer.Fetch, began
 	if by.files {
-		fetch = s.fetchFiles
+		fetch, deletedSince = s.fetchFiles, began.Add(-s.node.maxUnpurged())
 	}
+	defer s.node.purges.keep(deletedSince)()
 	for retries := 0; ; retries++ {
 		at, err := fetch(ctx, s.dialer(donor), by.begin, id, atLeast, received, allow)
 		if err == nil && !by.measures && s.node.layout.Load().Arriving(id, s.node.ID) && s.node.urgency(id, s.node.ID) != core.Urgent {

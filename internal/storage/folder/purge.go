@@ -20,7 +20,7 @@ type Purge struct {
 	// The log is also sealed halfway between two purges, and dropped up to the last such seal.
 	HalfwayAt     time.Time    `json:"halfway_at,omitzero"`
 	HalfwaySealed replica.Mark `json:"halfway_sealed,omitzero"`
-	// Pasts has the date of the oldest entry that came with a moved copy, or zero, for each
+	// Pasts has the date of the oldest entry that a moved copy brought or a purge left, or zero, for each
 	// stretch of the log between two seals. The open one comes first.
 	Pasts [3]time.Time `json:"pasts,omitzero"`
 	// The files that have come whole since Began may hold what was deleted after Shipped, unless that is zero.

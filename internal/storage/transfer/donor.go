@@ -47,6 +47,8 @@ type Options struct {
 	MaxShipmentAge time.Duration
 	// Renews lets a snapshot of rows go on past MaxAge, from the present files, while its shard has not changed.
 	Renews bool
+	// Keeps is called as a snapshot begins to keep the present files, and what it returns once that has ended.
+	Keeps func() (ended func())
 	// Purged returns the time before which all that was deleted has left the store's files, and
 	// whether that is so long ago that they must not travel.
 	Purged func() (until time.Time, overdue bool)
@@ -73,6 +75,9 @@ func NewDonor(opts Options) *Donor {
 	}
 	if opts.Purged == nil {
 		opts.Purged = func() (time.Time, bool) { return time.Time{}, false }
+	}
+	if opts.Keeps == nil {
+		opts.Keeps = func() func() { return func() {} }
 	}
 	if opts.Budget == nil {
 		opts.Budget = unlimited()

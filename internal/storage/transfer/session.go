@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -20,6 +21,7 @@ type session struct {
 
 	// Guarded by Donor.mu.
 	snapshot *state.Snapshot // Nil until it has been taken.
+	release  func()          // Closes it.
 	lapse    *time.Timer     // Closes the snapshot at its greatest age, even if nobody is reading.
 	lapsed   bool
 	// streams counts the connections on it. A receiver may be back before the
@@ -76,12 +78,17 @@ func (d *Donor) publish(ses *session, old, snap *state.Snapshot) (open bool) {
 		_ = snap.Close()
 		return open
 	}
-	ses.snapshot = snap
+	ended := d.opts.Keeps()
+	release := sync.OnceFunc(func() {
+		_ = snap.Close() // The store has told its owner of any error.
+		ended()
+	})
+	ses.snapshot, ses.release = snap, release
 	ses.lapse = time.AfterFunc(d.maxAge(ses), func() {
 		d.mu.Lock()
 		ses.lapsed = true
 		d.mu.Unlock()
-		_ = snap.Close()
+		release()
 	})
 	return true
 }
@@ -149,6 +156,6 @@ func (d *Donor) end(ses *session) {
 	}
 	if ses.snapshot != nil {
 		ses.lapse.Stop()
-		_ = ses.snapshot.Close() // The store has told its owner of any error.
+		ses.release()
 	}
 }
