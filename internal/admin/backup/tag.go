@@ -138,9 +138,9 @@ func (p *TagPlan) Apply(ctx context.Context) error {
 	err := w.writeAll(ctx, p.steps())
 	if conflicts(err) {
 		err = errors.New("a listed key has been written since the list was made, and that write is kept")
-		if w.writes == 0 {
-			return fmt.Errorf("%w\nNothing was changed. Run the command again for a new list", err)
-		}
+	}
+	if err != nil && !w.touched {
+		return fmt.Errorf("%w\nNothing was changed. Run the command again for a new list", err)
 	}
 	if err != nil {
 		return fmt.Errorf("%w\nThe tag may be only partly restored. Run the command again", err)

@@ -166,3 +166,47 @@ func TestBelowLevel4ADeleteAfterTheSearchOfATagsLogIsMadeAgain(t *testing.T) {
 	}
 	exported(t, c).mustEqual(t, table{string(other): {value: "v"}})
 }
+
+func TestBelowLevel4ADeletionOfTheTagAfterTheSearchIsMadeAgain(t *testing.T) {
+	c := oneShard(t)
+	w := tagWriter{cluster: heldAt(t, c, shard.Level3), tag: []byte("u"), written: map[string]bool{}}
+	ops, _ := w.guarded([]tagStep{{ops: []shard.Op{{Kind: shard.OpPut, Key: []byte("{u}gone")}}}})
+	must(t, w.guardAbsent(t.Context(), ops))
+	must(t, c.write(t.Context(), shard.Op{Kind: shard.OpDeleteTag, Key: w.tag}))
+	if err := w.commit(t.Context(), ops); !conflicts(err) {
+		t.Errorf("the write ended with %v, want a conflict", err)
+	}
+	exported(t, c).mustEqual(t, table{})
+}
+
+// planOfOneAdd lists the return of a key that was deleted after a backup.
+func planOfOneAdd(t *testing.T, c *Cluster, key string) *TagPlan {
+	dir := t.TempDir()
+	put(t, c, key)
+	_, err := c.Backup(t.Context(), depot.Folder(dir), false)
+	must(t, err)
+	must(t, c.write(t.Context(), shard.Op{Kind: shard.OpDelete, Key: []byte(key)}))
+	plan, err := c.PlanTag(t.Context(), folder(dir), string(shard.Tag([]byte(key))))
+	must(t, err)
+	return plan
+}
+
+func TestPuttingATagBackUndoesNoDeletionOfTheTagThatFollowedItsList(t *testing.T) {
+	const key = "{u}gone"
+	c := oneShard(t)
+	for _, writtenFirst := range []bool{false, true} {
+		plan := planOfOneAdd(t, c, key)
+		if writtenFirst {
+			put(t, c, key)
+		}
+		must(t, c.write(t.Context(), shard.Op{Kind: shard.OpDeleteTag, Key: []byte("u")}))
+		wantError(t, plan.Apply(t.Context()), "Nothing was changed")
+		exported(t, c).mustEqual(t, table{})
+	}
+}
+
+func TestATagIsNotCalledPartlyRestoredIfNoWriteWasSent(t *testing.T) {
+	plan := planOfOneAdd(t, oneShard(t), "{u}gone")
+	plan.cluster.router.Close()
+	wantError(t, plan.Apply(t.Context()), "Nothing was changed")
+}

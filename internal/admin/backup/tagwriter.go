@@ -19,11 +19,13 @@ type tagWriter struct {
 	cluster *Cluster
 	writes  int
 	last    shard.Position
+	touched bool // Some write was applied, or may have been.
 
 	// An absent key has no version to show that it was written and deleted, so the log must.
 	tag      []byte
 	searched shard.Position
 	written  map[string]bool // From the list through searched.
+	erased   bool            // The whole tag was deleted in that time. Its feed hides what was written before.
 }
 
 // writeAll makes one write if that may fit. Otherwise it makes small ones, since a primary takes no other write
@@ -68,6 +70,7 @@ func (w *tagWriter) try(ctx context.Context, steps []tagStep) (fitted bool, _ er
 // So it searches that afterwards, and deletes again each key that was written and deleted in it.
 func (w *tagWriter) commit(ctx context.Context, ops []shard.Op) error {
 	at, err := w.cluster.commit(ctx, ops)
+	w.touched = w.touched || !conflicts(err) && !isTooLarge(err)
 	if err != nil {
 		return err
 	}
@@ -79,7 +82,7 @@ func (w *tagWriter) commit(ctx context.Context, ops []shard.Op) error {
 	}
 	var verdict error
 	for _, op := range ops {
-		if adds(op) && w.written[string(op.Key)] {
+		if adds(op) && w.changed(op.Key) {
 			if err := w.cluster.write(ctx, shard.Op{Kind: shard.OpDelete, Key: op.Key, If: shard.IfVersion, Version: at}); err != nil && !conflicts(err) {
 				return err
 			}
@@ -88,6 +91,9 @@ func (w *tagWriter) commit(ctx context.Context, ops []shard.Op) error {
 	}
 	return verdict
 }
+
+// changed reports that the search of the log has found a write to a key, or a deletion of its tag.
+func (w *tagWriter) changed(key []byte) bool { return w.erased || w.written[string(key)] }
 
 // adds reports that an op's only condition is that its key is absent.
 func adds(op shard.Op) bool { return op.If == shard.IfVersion && op.Version == 0 }
@@ -103,7 +109,8 @@ func (w *tagWriter) write(ctx context.Context, steps []tagStep) error {
 	return w.write(ctx, steps[len(steps)/2:])
 }
 
-// guardAbsent fails if a key that some ops add has existed since the list. It has their conditions cover the time that follows.
+// guardAbsent fails if a key that some ops add has existed since the list, or its tag has been deleted.
+// It has their conditions cover the time that follows.
 func (w *tagWriter) guardAbsent(ctx context.Context, ops []shard.Op) error {
 	if !slices.ContainsFunc(ops, adds) {
 		return nil
@@ -118,7 +125,7 @@ func (w *tagWriter) guardAbsent(ctx context.Context, ops []shard.Op) error {
 	for i, op := range ops {
 		switch {
 		case !adds(op):
-		case w.written[string(op.Key)]:
+		case w.changed(op.Key):
 			return errHasExisted
 		case w.cluster.router.Layout().Level >= shard.Level4:
 			ops[i].If, ops[i].Version = shard.IfStillAbsent, w.searched
@@ -136,8 +143,12 @@ func (w *tagWriter) searchLog(ctx context.Context, through shard.Position) error
 		}
 		for _, entry := range result.Response.Entries {
 			for effect := range entry.Effects() {
-				if entry.Position <= through && effect.Kind == shard.Put && effect.Under(w.tag) {
+				switch {
+				case entry.Position > through, !effect.Under(w.tag):
+				case effect.Kind == shard.Put:
 					w.written[string(effect.Key)] = true
+				case effect.Kind == shard.DeleteTag:
+					w.erased = true
 				}
 			}
 		}
