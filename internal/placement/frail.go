@@ -26,6 +26,21 @@ func frail(nodes []Node) bool {
 	return len(first) == 2 && len(several) < 2
 }
 
+// Frail reports that a shard needs two regions, and would have one without a single host.
+func (l *Layout) Frail(id shard.ID) bool {
+	if !l.NeedsTwoRegions(id) {
+		return false
+	}
+	var nodes []Node
+	for _, holder := range l.Holders(id) {
+		if n, _ := l.Node(holder); l.HasCopy(id, holder) {
+			n.Host = cmp.Or(n.Host, string(n.ID)) // As in SameHost.
+			nodes = append(nodes, n)
+		}
+	}
+	return frail(nodes)
+}
+
 // sturdy reports that these nodes are in two regions after the loss of any one machine.
 func sturdy(nodes []Node) bool { return !sameRegion(nodes) && !frail(nodes) }
 

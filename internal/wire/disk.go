@@ -22,12 +22,20 @@ type DiskStatus struct {
 	Space   Space `json:"space,omitempty"`
 	// Stalled is how long the disk has been too far behind to take more, once that has lasted.
 	Stalled time.Duration `json:"stalled_ns,omitempty"`
+	// Overdue is how long the log has waited for one sync, once that has lasted. A light load takes long to stall a disk that hangs.
+	Overdue time.Duration `json:"overdue_ns,omitempty"`
 
 	// The rest is for the node's own use. Once its log passes LogLimit, unless that is zero, writing
 	// out what it has taken would exhaust the disk. Spare is what it may still spend on new rows then.
 	LogLimit uint64 `json:"-"`
 	Spare    int64  `json:"-"`
 }
+
+// Behind returns how long the disk has been stalled or overdue, or zero.
+func (d DiskStatus) Behind() time.Duration { return max(d.Stalled, d.Overdue) }
+
+// Sound reports that the disk has room, and is not behind.
+func (d DiskStatus) Sound() bool { return d.Space == Ample && d.Behind() == 0 }
 
 // pressure walks a secondary's word on its disk, in one number.
 func (c *codec) pressure(backlogged *bool, space *Space) {

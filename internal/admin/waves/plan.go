@@ -115,7 +115,7 @@ func (p *planner) guardSyncSet(id shard.ID, members []shard.NodeID) {
 	p.oneOf(slices.Concat(members, p.Layout.Homes[id].Members)...)
 	for i, leaver := range members {
 		recruits := p.Layout.Recruits(id, slices.Delete(slices.Clone(members), i, i+1))
-		if next := slices.IndexFunc(recruits, func(n shard.NodeID) bool { return p.serves(n, id) && !p.Layout.SameHost(n, leaver) }); next >= 0 {
+		if next := slices.IndexFunc(recruits, func(n shard.NodeID) bool { return p.stores(n, id) && !p.Layout.SameHost(n, leaver) }); next >= 0 {
 			p.oneOf(leaver, recruits[next])
 		}
 	}

@@ -70,7 +70,7 @@ func (r *Rollout) Advance(s *survey.Survey) ([][]string, error) {
 		r.Wave = nil
 		return nil, nil
 	}
-	if err := p.checkThirdDisks(waves[0]); err != nil {
+	if err := p.checkReserve(waves[0]); err != nil {
 		return nil, err
 	}
 	r.Wave = slices.DeleteFunc(all, func(n shard.NodeID) bool {
@@ -78,24 +78,6 @@ func (r *Rollout) Advance(s *survey.Survey) ([][]string, error) {
 		return !stops || s.Status[n] == nil
 	})
 	return waves, nil
-}
-
-// checkThirdDisks names a shard whose writes would wait until a wave is back (S12).
-func (p *planner) checkThirdDisks(wave []string) error {
-	for id := range shard.ID(p.Layout.Shards()) {
-		left := map[string]bool{}
-		enough := slices.ContainsFunc(p.Layout.Holders(id), func(n shard.NodeID) bool {
-			host := p.Layout.HostOf(n)
-			if _, stops := slices.BinarySearch(wave, host); !stops && p.serves(n, id) {
-				left[host] = true
-			}
-			return len(left) == shard.FullSet
-		})
-		if !enough && p.Layout.NeedsThreeDisks(id) {
-			return fmt.Errorf("shard %d needs three disks, and has no fourth host that serves it; start or add one", id)
-		}
-	}
-	return nil
 }
 
 // lacking returns those of some nodes that do not serve, unless an operator has retired them.

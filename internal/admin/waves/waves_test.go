@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -198,6 +199,40 @@ func TestNoWaveTakesTheThirdDiskThatAShardNeeds(t *testing.T) {
 	f.Homes[1].Held.Disks = placement.Still
 	_, err := f.roll(t, new(Rollout))
 	wantObstacle(t, err, "shard 1 needs three disks")
+}
+
+func TestNoWaveTakesTheSecondRegionThatAShardNeeds(t *testing.T) {
+	f, r := newFleet(t, 3, 1, 2, 0, 2), new(Rollout)
+	_, err := f.roll(t, r)
+	if wantObstacle(t, err, "shard 0 needs two regions"); f.restarts["n1"] > 0 {
+		t.Error("the only far host was restarted")
+	}
+	f.Policy.OneRegion = true
+	if _, err := f.roll(t, r); err != nil || len(f.restarts) != len(f.Nodes) {
+		t.Errorf("with one region allowed, the restarts are %v: %v", f.restarts, err)
+	}
+}
+
+func TestEverySmallFleetWithAReserveRestartsWhole(t *testing.T) {
+	for hosts := 4; hosts <= 24; hosts++ {
+		for regions := 1; regions <= 4; regions++ {
+			f := newFleet(t, hosts, 1, regions, hosts-shard.FullSet, 4)
+			if _, err := f.roll(t, new(Rollout)); err != nil || len(f.restarts) != hosts {
+				t.Errorf("of %d hosts in %d regions, %d restarted: %v", hosts, regions, len(f.restarts), err)
+			}
+		}
+	}
+}
+
+func TestADiskThatIsFullOrBehindIsNoReserve(t *testing.T) {
+	for _, disk := range []wire.DiskStatus{{Overdue: time.Minute}, {Stalled: time.Minute}, {Space: wire.Full}} {
+		f := newFleet(t, 4, 1, 1, 1, 1)
+		s, follower := f.survey(), f.Recruits(0, f.members[0])[0]
+		s.Status[follower].Disk = disk
+		restarted := &Rollout{Boots: map[shard.NodeID]shard.BootID{follower: s.Status[follower].Boot + 1}}
+		_, err := restarted.Advance(s)
+		wantObstacle(t, err, "needs three disks")
+	}
 }
 
 func TestAnotherFileIsNotTakenForARollout(t *testing.T) {

@@ -13,6 +13,8 @@ func (s *Survey) examineDisk(f *findings, node shard.NodeID) {
 		f.add(finding{Warning, DiskFull, "the disk is full", "Free or add space, delete keys, or add nodes. The node then goes on by itself."}, node)
 	case status.Disk.Stalled > 0:
 		f.add(finding{Warning, DiskStalled, "the disk is so far behind that it takes no more", "Check the disk, and what else uses it. The node's log has more."}, node)
+	case status.Disk.Overdue > 0:
+		f.add(finding{Warning, DiskStalled, "the disk has not finished a sync for seconds, so it can confirm no write", "Check the disk, and what else uses it. Stop no other node of its group meanwhile."}, node)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/cascade-kv/cascade/internal/placement"
 )
 
 func TestStatusSaysWhileWritesAreConfirmedOnTwoDisks(t *testing.T) {
@@ -12,6 +14,25 @@ func TestStatusSaysWhileWritesAreConfirmedOnTwoDisks(t *testing.T) {
 		s.Layout.Groups[0].Nodes = s.Layout.Groups[0].Nodes[:hosts]
 		if problems := fmt.Sprint(s.Problems()); strings.Contains(problems, "confirmed on two disks") != want {
 			t.Errorf("on %d hosts, the problems are %s", hosts, problems)
+		}
+	}
+}
+
+func TestStatusWarnsOfARegionWhoseOnlyHostWritesNeed(t *testing.T) {
+	for name, c := range map[string]struct {
+		edit func(*placement.Layout)
+		want bool
+	}{
+		"two far hosts":         {func(*placement.Layout) {}, false},
+		"one far node":          {func(l *placement.Layout) { l.Nodes[3].Region = "r0" }, true},
+		"far nodes on one host": {func(l *placement.Layout) { l.Nodes[1].Host, l.Nodes[3].Host = "h", "h" }, true},
+		"a third region":        {func(l *placement.Layout) { l.Nodes[3].Region = "r2" }, false},
+		"one region allowed":    {func(l *placement.Layout) { l.Nodes[3].Region, l.Policy.OneRegion = "r0", true }, false},
+	} {
+		s := surveyOf(func(copies) {})
+		c.edit(s.Layout)
+		if problems := fmt.Sprint(s.Problems()); strings.Contains(problems, "a single host") != c.want {
+			t.Errorf("%s: got %s", name, problems)
 		}
 	}
 }

@@ -198,6 +198,10 @@ func (s *Survey) examineSyncSet(f *findings, id shard.ID, spread bool) {
 		f.add(finding{Warning, NeedsAttention, fmt.Sprintf("the sync set is all in region %s, so losing it could lose writes", s.Layout.RegionOf(members[0])),
 			"Restore the nodes or links of another region, or add nodes there."}, "", id)
 	}
+	if s.Layout.Frail(id) {
+		f.add(finding{Warning, NeedsAttention, "writes need two regions, and one of the two has a single host, whose failure would stop them",
+			`Add a host in that region or in a third, or see "cascade one-region --help".`}, "", id)
+	}
 }
 
 func (s *Survey) examineCopy(f *findings, node shard.NodeID, id shard.ID, severity Severity) {

@@ -19,6 +19,18 @@ func (n *node) disk() wire.DiskStatus {
 	return wire.DiskStatus{}
 }
 
+// diskReport adds the wait for the present sync. That is read afresh, since a disk that hangs may hold up the measuring too.
+func (n *node) diskReport() wire.DiskStatus {
+	if n.diskStatus.Load() == nil { // The log may not be open yet.
+		return wire.DiskStatus{}
+	}
+	disk := n.disk()
+	if waited := n.log.Waited(); waited >= stalledAfter {
+		disk.Overdue = waited
+	}
+	return disk
+}
+
 func (n *node) diskNeeds() volume.Needs {
 	logged, unsynced := n.log.End(), n.log.Unsynced()
 	needs := n.state.Needs()

@@ -39,13 +39,19 @@ func TestStatusTellsOfADiskThatHasStalled(t *testing.T) {
 	nodes := router.Layout().Holders(0)
 	config := survey.Ask(t.Context(), router, nodes).Config(0)
 	follower := cluster.Node(nodes[slices.IndexFunc(nodes, func(id shard.NodeID) bool { _, member := config.Listed(id); return !member })])
-	stalled := func() bool {
+	says := func(words string) bool {
 		return slices.ContainsFunc(survey.Ask(t.Context(), router, nodes).Problems(), func(p survey.Problem) bool {
-			return strings.Contains(p.What, "far behind") && slices.Contains(p.Nodes, follower.ID)
+			return strings.Contains(p.What, words) && slices.Contains(p.Nodes, follower.ID)
 		})
 	}
+	stalled := func() bool { return says("far behind") }
+	overdue := func() bool { return says("not finished a sync") }
 
 	noError(t, follower.SetFaults(fault.Rules{DiskDelay: time.Hour}))
+	awaitDisk(t, "status names the disk under a light load", func() bool {
+		_, err := client.Put(t.Context(), "small", nil)
+		return err == nil && overdue()
+	})
 	for i := 0; i < 32; {
 		if _, err := client.Put(t.Context(), fmt.Sprint(i), make([]byte, 256<<10)); err == nil {
 			i++
@@ -55,7 +61,7 @@ func TestStatusTellsOfADiskThatHasStalled(t *testing.T) {
 	}
 	awaitDisk(t, "status names the stall", stalled)
 	noError(t, follower.SetFaults(fault.Rules{}))
-	awaitDisk(t, "status drops it", func() bool { return !stalled() })
+	awaitDisk(t, "status drops it", func() bool { return !stalled() && !overdue() })
 }
 
 func TestANodeThatStartsWithoutRoomWaitsForSome(t *testing.T) {

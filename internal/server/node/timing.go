@@ -182,8 +182,8 @@ const (
 
 // For space.go.
 const (
-	// stalledAfter is how long a disk may be backlogged before that is reported. A burst
-	// of writes does it for a moment.
+	// stalledAfter is how long a disk may be backlogged, or busy with one sync, before that is reported.
+	// A burst of writes does it for a moment.
 	stalledAfter = 3 * time.Second
 	// reclaimEvery is how often a full disk gets back the space of what was deleted.
 	reclaimEvery = time.Second

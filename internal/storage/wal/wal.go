@@ -127,9 +127,10 @@ type Log struct {
 	// mu is never held across I/O.
 	mu        sync.Mutex
 	shards    indexes
-	synced    address // Everything below is durable, and is read from the files.
-	writing   buffer  // What the writer has taken, from synced on.
-	pending   buffer  // What follows it.
+	synced    address   // Everything below is durable, and is read from the files.
+	writing   buffer    // What the writer has taken, from synced on.
+	takenAt   time.Time // When it took that.
+	pending   buffer    // What follows writing.
 	lazyArmed bool
 	failure   error
 }
@@ -256,6 +257,16 @@ func (l *Log) Unsynced() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return int64(l.pending.end() - l.synced)
+}
+
+// Waited returns how long the disk has had the batch that it is writing, or zero if it has none.
+func (l *Log) Waited() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.writing.bytes) == 0 {
+		return 0
+	}
+	return time.Since(l.takenAt)
 }
 
 // Close syncs what is left and closes the files. It waits for callbacks in

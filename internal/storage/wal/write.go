@@ -2,6 +2,7 @@ package wal
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -73,6 +74,7 @@ func (l *Log) flush() (address, error) {
 	l.pending.pad()
 	batch := l.pending
 	l.writing, l.pending = batch, buffer{start: batch.end(), bytes: l.writing.bytes[:0]}
+	l.takenAt = time.Now()
 	l.mu.Unlock()
 
 	l.opts.Waiting(true)
