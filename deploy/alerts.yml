@@ -104,7 +104,7 @@ groups:
         expr: cascade_disk_stalled_seconds > 60
         labels: {severity: ticket}
         annotations:
-          summary: "The disk of {{ $labels.instance }} has taken no more for {{ $value }} s"
+          summary: "The disk of {{ $labels.instance }} has been behind for {{ $value }} s"
 
       - alert: CascadeCertificateExpiring
         expr: count by (cluster) (cascade_certificate_expiring > 0)
