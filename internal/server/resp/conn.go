@@ -269,6 +269,7 @@ func (c *conn) flush() {
 		c.stream.replies.discard()
 		c.drop()
 	}
+	c.noteReplies()
 	c.returnSpare()
 	c.out.buf = c.out.buf[:0]
 }

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/link"
@@ -27,6 +28,8 @@ type lastCall struct {
 	midway bool
 	// wrote says that the connection has ever written.
 	wrote bool
+	// repliedAt is the Instant at which such a one last sent replies, since it must close.
+	repliedAt atomic.Int64
 }
 
 // notePiece follows a batch.
@@ -54,7 +57,7 @@ func (c *conn) awaitsExec() bool {
 // makeLastCall comes before a batch's last replies leave, so no input is yet in answer to them.
 func (c *conn) makeLastCall() {
 	if l := &c.lastCall; !c.done && !l.made && c.closing() && !c.awaitsExec() {
-		l.made, l.end = true, c.pipelineEnd()
+		l.end, l.made = c.pipelineEnd()
 	}
 }
 
@@ -71,7 +74,11 @@ func (c *conn) nextBatch() bool {
 		return c.awaitBatch() == nil
 	}
 	c.makeLastCall()
-	if s.cursor()+offset(len(s.unread())) >= c.lastCall.end {
+	next := s.cursor() + offset(len(s.unread()))
+	if c.troubles.fenced(next) && c.closingFor() < c.server.closingLimit() {
+		c.lastCall.end = s.received // Without replies they would be sent again, and pass the write that failed.
+	}
+	if next >= c.lastCall.end {
 		return false
 	}
 	interruptRead(s.socket) // All of it is in hand.
@@ -100,10 +107,11 @@ func (c *conn) awaitRest() bool {
 
 // pipelineEnd takes in the rest of such a pipeline, and returns its end, or zero. Only silence
 // shows that end: a client may have had replies to all that has come, and still be sending.
-func (c *conn) pipelineEnd() offset {
+// It is not final if there is no room for the rest until some has run.
+func (c *conn) pipelineEnd() (end offset, final bool) {
 	l, s := &c.lastCall, &c.stream
 	if !l.midway && (!c.login.writing || !c.library.resendsPipelines()) {
-		return 0
+		return 0, true
 	}
 	for quiet := -lastCallLook; ; { // Close may cut one look short.
 		silence, limit := quietTime, lastCallTime
@@ -111,12 +119,16 @@ func (c *conn) pipelineEnd() offset {
 			silence, limit = hiccupTime, longLastCallTime
 		}
 		if quiet >= silence {
-			return s.received
+			return s.received, true
 		} else if c.closingFor() >= limit && quiet != -lastCallLook {
 			c.server.warnOfCut.Do(func() {
 				c.server.opts.Logger.Warn("closing a connection that is still sending, so its client may repeat writes", "client", s.socket.RemoteAddr())
 			})
-			return s.received
+			return s.received, true
+		}
+		if (s.backlog.size() > maxBacklogBytes/2 || !s.hasBacklogRoom()) && c.closingFor() < longLastCallTime {
+			l.midway = true
+			return s.received, false
 		}
 		before := s.received
 		if s.gather(lastCallLook, maxBacklogBytes); s.received == before {
@@ -125,4 +137,22 @@ func (c *conn) pipelineEnd() offset {
 			quiet, l.midway = 0, l.midway || s.received-before >= packetBytes
 		}
 	}
+}
+
+// noteReplies follows the sending of replies.
+func (c *conn) noteReplies() {
+	if c.lastCall.wrote && c.closing() {
+		c.lastCall.repliedAt.Store(int64(clock.Now()))
+	}
+}
+
+// cut closes the socket of a connection whose time is up. A writer that is still taking replies gets
+// up to so much overtime, since it would repeat its writes for lack of the last one.
+func (c *conn) cut(overtime time.Duration) {
+	last := shard.Instant(c.lastCall.repliedAt.Load())
+	if overtime <= 0 || last == 0 || clock.Now().Sub(last) > lastReplyTime {
+		_ = c.stream.socket.Close()
+		return
+	}
+	time.AfterFunc(lastCallLook, func() { c.cut(overtime - lastCallLook) })
 }

@@ -64,7 +64,8 @@ func TestAClosingServerTakesTheRestOfAPipelineWhereverItWasCut(t *testing.T) {
 func TestAClosingServerWaitsForSilenceOnlyBehindAWrite(t *testing.T) {
 	t.Parallel()
 	node := newUnserved(t, Options{}).accept()
-	if node.stream.received = 1; node.pipelineEnd() != 0 {
+	node.stream.received = 1
+	if end, _ := node.pipelineEnd(); end != 0 {
 		t.Error("it takes more of a connection that has only read")
 	}
 	node.login.writing = true
@@ -180,5 +181,67 @@ func (c *countedReads) Read(p []byte) (int, error) {
 func TestAClosingServersOwnWaitsLeaveTimeToWrite(t *testing.T) {
 	if waits := 2 * (hiccupTime + lastCallLook); closingWriteTime <= waits {
 		t.Errorf("writes start for %v, but may be held for %v", closingWriteTime, waits)
+	}
+}
+
+// ioredis would send those that get no reply to the next server, where they would run.
+func TestAClosingServerRefusesEveryWriteBehindOneThatItHasRefused(t *testing.T) {
+	t.Parallel()
+	const writes = 1000 // Several batches.
+	for _, gateway := range []bool{false, true} {
+		u, input := newUnserved(t, Options{Gateway: gateway}), "CLIENT SETINFO LIB-NAME ioredis\r\n"+strings.Repeat("SET a 1234567890\r\n", writes)
+		u.send(input)
+		eventually(t, "the input has come", func() bool { return link.Prompt(u.socket) == len(input) })
+		node := u.accept()
+		if err := node.receive(); err != nil {
+			t.Fatal(err)
+		}
+		u.server.closing.Store(true)
+		u.server.backend.stopping.Store(true)
+		go func() {
+			node.logOut()
+			node.runBatch()
+			node.serveBatches(node.finishBatch())
+		}()
+		u.expect("the last write", u.receiveMany(1 + writes)[writes], "-UNAVAILABLE ...")
+		u.expectClosed()
+	}
+}
+
+func TestAClosingServerTakesAFullBacklogForNoSilence(t *testing.T) {
+	t.Parallel()
+	u := newUnserved(t, Options{})
+	node := u.accept()
+	u.server.backlogBytes.Store(maxServerBacklogBytes)
+	u.server.closing.Store(true)
+	u.send("INCR a\r\n")
+	eventually(t, "the rest has come", func() bool { return link.Prompt(u.socket) > 0 })
+	node.login.writing = true
+	if node.makeLastCall(); !node.nextBatch() {
+		t.Error("the rest of the pipeline was not taken")
+	}
+}
+
+func TestOnlyAWriterThatTakesItsRepliesGetsOvertime(t *testing.T) {
+	for _, c := range []struct {
+		wrote, replies, spared bool
+		overtime               time.Duration
+	}{
+		{wrote: true, replies: true, overtime: maxOvertime, spared: true},
+		{wrote: true, replies: true},
+		{wrote: true, overtime: maxOvertime},
+		{replies: true, overtime: maxOvertime},
+	} {
+		u := newUnserved(t, Options{})
+		node := u.accept()
+		u.server.closing.Store(true)
+		if node.lastCall.wrote = c.wrote; c.replies {
+			node.out.ok()
+			node.flush()
+		}
+		node.cut(c.overtime)
+		if _, err := u.socket.Write([]byte("+")); (err == nil) != c.spared {
+			t.Errorf("%+v: a write gave %v", c, err)
+		}
 	}
 }

@@ -290,13 +290,13 @@ func (s *Server) Close() {
 		_ = listener.Close()
 	}
 	s.mu.Unlock()
-	s.eachSocket(interruptRead)
+	s.eachConn(func(c *conn) { interruptRead(c.stream.socket) })
 	lastCall := time.AfterFunc(closingWriteTime, func() { s.backend.stopping.Store(true) })
 	defer lastCall.Stop()
 	timeUp := time.AfterFunc(lastCallTime+s.opts.Timeout, s.GiveUp)
 	defer timeUp.Stop()
 	impatience := time.AfterFunc(s.closingLimit(), func() {
-		s.eachSocket(func(socket net.Conn) { _ = socket.Close() })
+		s.eachConn(func(c *conn) { c.cut(maxOvertime) })
 	})
 	defer impatience.Stop()
 	s.serving.Wait()
@@ -317,10 +317,10 @@ func (s *Server) GiveUp() {
 	s.abort()
 }
 
-func (s *Server) eachSocket(do func(net.Conn)) {
+func (s *Server) eachConn(do func(*conn)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for c := range s.conns {
-		do(c.stream.socket)
+		do(c)
 	}
 }

@@ -95,6 +95,8 @@ const (
 	// hiccupTime is the silence that ends such a pipeline. It covers three retransmissions.
 	hiccupTime   = 1500 * time.Millisecond
 	lastCallLook = quietTime / 2
+	// maxOvertime ends a stop within the half minute that a container usually gets.
+	maxOvertime = 20 * time.Second
 )
 
 // For latency.go.
