@@ -18,9 +18,9 @@ before an upgrade to keep the way back open. "cascade status" shows the level.`,
 	}
 	cmd.AddCommand(
 		newHoldCommand("hold", "Keep the feature level from rising", true,
-			"The feature level is held at %d. A release that supports that level can still take part.\n"),
+			"The feature level is held at %s. A release that supports that level can still take part.\n"),
 		newHoldCommand("release", "Let the feature level rise again", false,
-			"The feature level may rise from %d, once every node and control member supports a higher one.\n"),
+			"The feature level may rise from %s, once every node and control member supports a higher one.\n"),
 	)
 	return cmd
 }
@@ -29,9 +29,14 @@ func newHoldCommand(use, short string, hold bool, done string) *cobra.Command {
 	return withStore(&cobra.Command{Use: use, Short: short, Args: cobra.NoArgs},
 		func(cmd *cobra.Command, store *control.Client, _ control.Options, _ []string) error {
 			level, err := store.HoldLevel(cmd.Context(), hold)
-			if err == nil {
-				fmt.Fprintf(cmd.OutOrStdout(), done, level)
+			if err != nil {
+				return err
 			}
-			return err
+			at := fmt.Sprint(level)
+			if level == 0 {
+				at = "that of the nodes, which this store does not know yet"
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), done, at)
+			return nil
 		})
 }

@@ -159,7 +159,8 @@ func (s *steward) raiseLevel(ctx context.Context, known map[shard.NodeID]registr
 }
 
 // HoldLevel keeps the feature level from rising, or lets it rise again. It returns what a program
-// must support by now, which a hold does not undo. It binds the client.
+// must support by now, which a hold does not undo. That is zero if the store has no layout, as when it has lost its data.
+// It binds the client.
 func (c *Client) HoldLevel(ctx context.Context, hold bool) (shard.Level, error) {
 	s, err := c.StoreState(ctx)
 	if err == nil && s.Cluster == "" {
@@ -174,7 +175,7 @@ func (c *Client) HoldLevel(ctx context.Context, hold bool) (shard.Level, error) 
 		order = clientv3.OpPut(heldKey, "")
 	}
 	reply, err := c.guarded(ctx, order, clientv3.OpGet(needsKey))
-	if err != nil {
+	if err != nil || !s.Placed {
 		return 0, err
 	}
 	return needsOf(valueOf(reply.Responses[1])).Number(), nil

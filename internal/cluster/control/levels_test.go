@@ -88,6 +88,17 @@ func TestTheLevelIsUsedOnlyOnceEveryFolderRefusesAnOlderProgram(t *testing.T) {
 	}
 }
 
+func TestAStoreWithoutALayoutClaimsNoLevel(t *testing.T) {
+	t.Parallel()
+	m := newMember(t, placement.Spec{Nodes: 3, Shards: 1})
+	serve(t, m)
+	c := dialLone(t, Options{Endpoints: []string{m.Listen}})
+	clusterOf(t, c)
+	if at, err := c.HoldLevel(t.Context(), true); err != nil || at != 0 {
+		t.Errorf("held at %d: %v", at, err)
+	}
+}
+
 func TestAHeldLevelRisesOnlyOnceReleased(t *testing.T) {
 	t.Parallel()
 	_, c := foundWithAnOldNode(t)
