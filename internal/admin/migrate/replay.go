@@ -46,7 +46,7 @@ func (r *replay) take(command value) error {
 		return nil
 	case slices.Contains(harmless, name), slices.Contains(indexing, strings.TrimPrefix(name, "_")), name == "flushdb" && r.selected != r.Database:
 		return nil
-	case name == "restore-asking", name == "cluster" && strings.EqualFold(string(command.at(1).text), "setslot"):
+	case name == "restore-asking", name == "cluster": // SETSLOT, or Valkey's SYNCSLOTS and FLUSHSLOT.
 		return errResharded
 	case slices.Contains([]string{"flushall", "flushdb", "swapdb", "eval", "evalsha"}, name):
 		return fmt.Errorf("it ran %s, and does not say which keys that changed; import again into an empty cluster", strings.ToUpper(name))

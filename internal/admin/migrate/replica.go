@@ -26,7 +26,8 @@ func offsetIn(role value) (offset, error) {
 	} else if string(role.at(0).text) == "sentinel" {
 		return 0, errors.New("it is a Sentinel; name the primary with --from, and each Sentinel with --from-sentinel")
 	}
-	return 0, fmt.Errorf("it is a replica, and may lack its primary's writes; import from that primary, %s, into an empty cluster, or import an RDB file",
+	return 0, fmt.Errorf("it is a replica, and may lack its primary's writes; import from that primary into an empty cluster, or import an RDB file; "+
+		"it replicates from %s, which may have one port for TLS and another without",
 		net.JoinHostPort(string(role.at(1).text), string(role.at(2).text)))
 }
 
