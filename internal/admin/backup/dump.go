@@ -79,8 +79,8 @@ func (d *dump) begin() error {
 
 func (d *dump) add(row item) error {
 	if shard.Reserved(row.Key) {
-		return fmt.Errorf("the cluster holds only part of a backup, as its key %.100q shows; finish that with `cascade restore --resume`, "+
-			"or delete the key if no restore is under way", row.Key)
+		return fmt.Errorf("the cluster holds only part of a backup, as its key %.100q shows; finish that with `cascade restore --resume`. "+
+			"Deleting the key would open its shard with rows missing, so do that only if no restore made it", row.Key)
 	}
 	d.rows, d.collections = d.rows+1, d.collections || row.Type.IsCollection()
 	d.tally.rows.Add(1)

@@ -118,6 +118,7 @@ func TestARestoreThatHasBegunHoldsEveryShard(t *testing.T) {
 	e.wantLocked(t, wire.Request{Verb: wire.Scan, Range: shard.Range{Prefix: killed.locks[0].key, Limit: 1}})
 	_, err := e.Backup(t.Context(), depot.Folder(t.TempDir()), false)
 	wantError(t, err, "only part of a backup")
+	wantError(t, err, "with rows missing")
 	_, err = e.Export(t.Context(), io.Discard)
 	wantError(t, err, "only part of a backup")
 
