@@ -42,7 +42,8 @@ By the code, the reserve file grows only while the disk is not full, and is not 
 Rewrites that free nothing then take the disk down to their limit. A few patches take it down to theirs, which is lower, and so no compaction can give back what they have deleted.
 
 One attempt took the failed patches for the cause, since each is followed by a rest of over a minute. It gave such a shard a random rest that a success could end. The follower then stuck in 4 runs of 12, each time at the patches' limit, so it was not kept.
-Still to try: keep part of the last room from compactions until deletes have come, or count the reserve that is missing in the limit at which the disk is exhausted.
+A second counted the missing reserve in the limit at which the disk is exhausted, so that the feed paused sooner. It stuck in 4 runs of 21, again with under 1 MiB free, and was not kept either.
+Still to try: keep part of the last room from compactions until deletes have come, and make their files smaller on a small disk. The stuck follower had several of 4 MiB.
 
 **Tests.** `TestUncompactedFlushesGiveTheirSpaceBack` and `TestAFullFollowerOfManyShardsGivesItsSpaceBack`.
 `TestACompactionFitsWhereAPatchStops` is expected to fail. It shows only the two limits, and the second test with 86 shards shows the whole.
