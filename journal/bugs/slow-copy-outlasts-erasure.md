@@ -11,7 +11,7 @@ Status: fixed.
 **Fix.** In shares of the setting:
 
 - After a sixth, both ends drop their pace.
-- After a half, the donor closes the snapshot, even if nobody is reading. If the shard has not changed, it goes on from its present files. Otherwise the receiver discards what it has, and `status` says why.
+- After a half, the donor closes the snapshot, even if nobody is reading. If the shard has not changed, it goes on from its present files. Otherwise the receiver discards what it has, and logs why. `status` shows a newcomer only as catching up.
 - A shipment of whole files ends after a third, and the receiver then asks for rows. It purges at once if the files' deleted rows are two thirds old.
 - A hold of the log lasts a sixteenth at most. The first try left the 15 s for which a move's sources hold their whole logs, and one still had the value after 24 s.
 
