@@ -21,7 +21,7 @@ type Testimony struct {
 	Intent    shard.Intent  // As saved. It is left out if it is older than the one asked about.
 	Highest   shard.Epoch
 	Committed shard.Position // Only as far as it is synced.
-	Intact    bool           // The sender's folder has lost nothing since it last caught up.
+	Intact    bool           // The sender's copy has lost nothing since it last caught up.
 	Swapping  bool           // It has proposed a swap, and has not learned the outcome.
 	Restart   shard.Restart  // If so, the control store's last that it has heard of.
 }

@@ -250,3 +250,23 @@ func TestAFolderThatWasLeftIsNoWitness(t *testing.T) {
 		t.Error("the old folder vouched for the store")
 	}
 }
+
+// Such a folder is a witness shard by shard, so it must find out too.
+func TestAFolderThatNeverCaughtUpFindsThatItWasLeft(t *testing.T) {
+	t.Parallel()
+	l := &lab{Cluster: devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1}), t: t}
+	moved := l.Nodes[0]
+	moved.Kill()
+	must(t, errors.Join(os.RemoveAll(filepath.Join(moved.Dir, "standing")), os.Rename(moved.Dir, moved.Dir+".old"), moved.Restart()))
+	store, err := control.Dial(control.Options{Endpoints: l.ControlAddrs, Cluster: l.survey().Layout.Cluster})
+	must(t, err)
+	defer store.Close()
+	l.await("the other folder's registration", func() bool {
+		last, err := store.LastBoot(t.Context(), moved.ID)
+		status := l.statusOf(moved)
+		return err == nil && status != nil && status.Boot == last
+	})
+	moved.Kill()
+	must(t, errors.Join(os.RemoveAll(moved.Dir), os.Rename(moved.Dir+".old", moved.Dir), moved.Restart()))
+	l.await("a warning", func() bool { return strings.Contains(moved.LogTail(), "another folder") })
+}

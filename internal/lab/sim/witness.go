@@ -31,6 +31,9 @@ func (p *process) SaveIntent(id shard.ID, intent shard.Intent) {
 // Intact implements replica.Witness.
 func (p *process) Intact() bool { return p.node.disk.Verified(p.node.disk.caughtUp) }
 
+// Left implements replica.Witness. No simulated node returns to a disk that it has left.
+func (p *process) Left() bool { return false }
+
 // LastStop implements replica.Witness.
 func (p *process) LastStop(id shard.ID) shard.Stop { return p.node.disk.stops[id] }
 

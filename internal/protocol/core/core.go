@@ -73,9 +73,8 @@ type Core struct {
 	seatsSettled bool
 	seats        map[shard.ID]shard.Seats
 
-	bootedAt   shard.Instant
 	synced     replica.Mark
-	proven     bool         // Every copy has had a proof from after bootedAt.
+	proven     bool         // Every copy has had a proof from after host.BootedAt.
 	provenMark replica.Mark // Where the log ended then.
 
 	absencesCleared int // See Sure.
@@ -104,19 +103,21 @@ type unit struct {
 	tickedAt  shard.Instant
 
 	openedAt  shard.Instant
+	proofBoot shard.BootID // See syncProof.
+	proofMark replica.Mark
 	sealedEnd logEnd // See syncIfSealed.
 }
 
 // New replays the log, and returns a Core in its first step. Call End next.
 func New(o Options, now shard.Instant, wall shard.WallTime) *Core {
-	host := &replica.Host{World: o.World, Local: peer.Local{Self: o.Self, Now: now, AwokeAt: now}, Wall: wall, Floor: o.Floor, Level: o.Level.Number()}
+	host := &replica.Host{World: o.World, Local: peer.Local{Self: o.Self, Now: now, AwokeAt: now}, BootedAt: now, Wall: wall, Floor: o.Floor, Level: o.Level.Number()}
 	host.Layout, host.Peers = o.Layout, peer.NewTable(&host.Local, o.World.Network)
 	host.SmallCohort = cmp.Or(o.SmallCohort, syncset.DefaultSmallCohort)
 	c := &Core{
 		host: host, sets: syncset.NewNode(host, cmp.Or(o.ReceiptBytes, syncset.DefaultReceiptBytes)),
 		trees: tree.NewNode(host, o.Release),
 		byID:  make([]*unit, o.Layout.Shards()), boot: o.Self.Boot, disposal: o.Disposal,
-		answered: o.Answered, adopted: o.Adopted, bootedAt: now, seats: map[shard.ID]shard.Seats{},
+		answered: o.Answered, adopted: o.Adopted, seats: map[shard.ID]shard.Seats{},
 	}
 	maps.Copy(c.seats, o.Seats)
 	c.fitLayout()
@@ -250,7 +251,7 @@ func (c *Core) noticeNewBoot() {
 	if c.boot == c.host.Self.Boot {
 		return
 	}
-	c.boot, c.bootedAt, c.proven = c.host.Self.Boot, c.host.Now, false
+	c.boot, c.host.BootedAt, c.proven = c.host.Self.Boot, c.host.Now, false
 	c.strikeAll()
 	for _, u := range c.units {
 		u.reconfigure()

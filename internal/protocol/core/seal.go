@@ -55,11 +55,10 @@ func (c *Core) Highest(id shard.ID) shard.Epoch {
 }
 
 // Proven reports that the disk durably holds all that any earlier boot can have
-// acknowledged. A proof from after this boot began shows that for one copy, and an
-// older one, as a stale parent passes on, does not. Ask again until it is true.
+// acknowledged. Ask again until it is true.
 func (c *Core) Proven() bool {
 	if !c.proven {
-		if slices.ContainsFunc(c.units, func(u *unit) bool { return u.copy.Date().Anchor <= c.bootedAt }) {
+		if slices.ContainsFunc(c.units, func(u *unit) bool { return !u.set.CaughtUp() }) {
 			return false
 		}
 		c.proven, c.provenMark = true, c.host.Log.End()

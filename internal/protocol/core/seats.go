@@ -16,15 +16,28 @@ func (c *Core) Seats() map[shard.ID]shard.Seats {
 	for _, u := range c.units {
 		config := u.copy.Config()
 		own, listed := config.Listed(c.host.Self.Node)
-		fresh := c.host.Now.Sub(u.copy.Proven()) <= shard.MaxAge && u.copy.Date().Anchor > c.bootedAt
+		fresh := c.host.Now.Sub(u.copy.Proven()) <= shard.MaxAge && u.set.CaughtUp()
 		seats := c.seatsOf(u)
-		if fresh && (!listed || own == c.host.Self) && proven {
+		switch {
+		case !fresh || listed && own != c.host.Self:
+		case proven:
 			seats.Proven, seats.ProvenBy = max(seats.Proven, config.Epoch), c.host.Self.Boot
+		case !c.host.Witness.Intact() && c.syncProof(u): // The other copies may take hours.
+			seats.ProvenBy = c.host.Self.Boot
 		}
 		c.seats[u.copy.ID] = seats
 		c.seatsSettled = c.seatsSettled && config.Epoch != 0 && seats.Proven >= config.Epoch && seats.ProvenBy == c.host.Self.Boot && !seats.Refilled
 	}
 	return maps.Clone(c.seats)
+}
+
+// syncProof reports that the log is durable as far as a copy's first proof in this boot, and otherwise has asked for that.
+func (c *Core) syncProof(u *unit) bool {
+	if u.proofBoot != c.boot {
+		u.proofBoot, u.proofMark = c.boot, c.host.Log.End()
+		c.host.Log.Sync()
+	}
+	return c.boot == c.host.Self.Boot && c.synced >= u.proofMark
 }
 
 // SeatsSettled reports that Seats would return what it did the last time.

@@ -90,7 +90,7 @@ func (c *Core) Corroborators(id shard.ID) []shard.NodeID {
 }
 
 // Runs returns those of this node for which it can vouch: the present one, and each that
-// these configs list and whose disk is proved whole.
+// these configs list and whose disk is proved whole, unless a run from another folder may have followed it.
 func (c *Core) Runs(configs []shard.Config) []shard.BootID {
 	if !c.Sure() {
 		return nil
@@ -100,7 +100,7 @@ func (c *Core) Runs(configs []shard.Config) []shard.BootID {
 		if u := c.unit(config.Shard); u != nil && u.set.MayHaveSeatedAJoiner(config) {
 			return nil
 		}
-		if m, listed := config.Listed(c.host.Self.Node); listed && !slices.Contains(runs, m.Boot) && c.host.Witness.Whole(m.Boot) {
+		if m, listed := config.Listed(c.host.Self.Node); listed && !slices.Contains(runs, m.Boot) && c.host.Witness.Whole(m.Boot) && !c.host.Witness.Left() {
 			runs = append(runs, m.Boot)
 		}
 	}

@@ -76,6 +76,8 @@ type Host struct {
 	Counts wire.Counts
 
 	SmallCohort int // See syncset.DefaultSmallCohort.
+	// BootedAt is when the present boot began.
+	BootedAt shard.Instant
 	// StoreHeardAt is when the control store last answered a read or a swap.
 	StoreHeardAt shard.Instant
 	StoreRestart shard.Restart // Its last that the node has heard of (S10).

@@ -75,7 +75,7 @@ func (s *Set) StoreHolds(held replica.Held) (waits bool) {
 	if !s.confirms() || held.AwayAt != s.awayAt() || held.Config.Epoch == 0 || held.Config.Epoch != s.copy.Config().Epoch {
 		return false
 	}
-	if s.confirmation.vouches = held.Vouches; !held.InQuestion || slices.Contains(held.Vouches.Runs, s.host.Self) {
+	if s.confirmation.vouches = s.withListedRuns(held.Vouches); !held.InQuestion || slices.Contains(held.Vouches.Runs, s.host.Self) {
 		s.confirm()
 	}
 	s.confirmByWitnesses()

@@ -31,6 +31,7 @@ func (s *Set) Vouched(next shard.Config, vouches shard.Vouches) bool {
 	if v.epoch != config.Epoch {
 		*v = vouching{epoch: config.Epoch}
 	}
+	vouches = s.withListedRuns(vouches)
 	list, known := s.witnessList()
 	members := shard.Nodes(config.Members)
 	vouched := func(node shard.NodeID) bool { return slices.Contains(vouches.Nodes, node) }

@@ -112,7 +112,7 @@ func (s *Set) keptCommit() shard.Position {
 func (s *Set) ownTestimony() wire.Deposition {
 	own := wire.Testimony{
 		Sent: s.host.Now, Intent: s.host.Witness.Intent(s.copy.ID), Highest: s.copy.Highest(),
-		Committed: s.keptCommit(), Intact: s.host.Witness.Intact(),
+		Committed: s.keptCommit(), Intact: s.intact(),
 	}
 	if d := &s.declaration; d.sent != 0 && d.sent == s.copy.Config().Epoch {
 		own.Swapping, own.Restart = true, d.restart

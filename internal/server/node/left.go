@@ -38,7 +38,11 @@ func (n *node) noteFreeing(ids ...shard.ID) error {
 // one. The folder then lacks what that run knew, and is no witness until it has caught up again.
 // The call comes before the node registers, which removes the evidence, and before it vouches.
 func (n *node) checkLastRun(ctx context.Context) error {
-	if n.standing.lastRunChecked.Load() || n.folder.Standing().CaughtUp == 0 {
+	if n.standing.lastRunChecked.Load() {
+		return nil
+	}
+	if !n.intact() && len(n.folder.Boots()) <= 1 { // It speaks for no run but this one.
+		n.standing.lastRunChecked.Store(true)
 		return nil
 	}
 	last, err := n.store.LastBoot(ctx, n.ID)
@@ -54,9 +58,10 @@ func (n *node) checkLastRun(ctx context.Context) error {
 
 // reliable reports that the folder holds all that the node has witnessed. A rebuild asks only
 // for intact, since the seats show whether the other folder's run was ever a member.
-func (n *node) reliable() bool {
+func (n *node) reliable() bool { return !n.left() && n.intact() }
+
+func (n *node) left() bool {
 	n.standing.mu.Lock()
-	left := n.standing.saved.Left
-	n.standing.mu.Unlock()
-	return !left && n.intact()
+	defer n.standing.mu.Unlock()
+	return n.standing.saved.Left
 }
