@@ -257,7 +257,9 @@ func TestAFolderThatNeverCaughtUpFindsThatItWasLeft(t *testing.T) {
 	l := &lab{Cluster: devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1}), t: t}
 	moved := l.Nodes[0]
 	moved.Kill()
-	must(t, errors.Join(os.RemoveAll(filepath.Join(moved.Dir, "standing")), os.Rename(moved.Dir, moved.Dir+".old"), moved.Restart()))
+	old, err := folder.Open(moved.Dir, vfs.Default, moved.ID)
+	must(t, err)
+	must(t, errors.Join(old.SaveStanding(folder.Standing{First: old.Boots()[0]}), old.Close(), os.Rename(moved.Dir, moved.Dir+".old"), moved.Restart()))
 	store, err := control.Dial(control.Options{Endpoints: l.ControlAddrs, Cluster: l.survey().Layout.Cluster})
 	must(t, err)
 	defer store.Close()
@@ -268,5 +270,5 @@ func TestAFolderThatNeverCaughtUpFindsThatItWasLeft(t *testing.T) {
 	})
 	moved.Kill()
 	must(t, errors.Join(os.RemoveAll(moved.Dir), os.Rename(moved.Dir+".old", moved.Dir), moved.Restart()))
-	l.await("a warning", func() bool { return strings.Contains(moved.LogTail(), "another folder") })
+	l.await("a warning", func() bool { log, _ := os.ReadFile(moved.Log); return strings.Contains(string(log), "another folder") })
 }

@@ -31,8 +31,8 @@ func (p *process) SaveIntent(id shard.ID, intent shard.Intent) {
 // Intact implements replica.Witness.
 func (p *process) Intact() bool { return p.node.disk.Verified(p.node.disk.caughtUp) }
 
-// Left implements replica.Witness. No simulated node returns to a disk that it has left.
-func (p *process) Left() bool { return false }
+// Forgot implements replica.Witness. A simulated disk that is known to have lost anything has lost its boots.
+func (p *process) Forgot() bool { return false }
 
 // LastStop implements replica.Witness.
 func (p *process) LastStop(id shard.ID) shard.Stop { return p.node.disk.stops[id] }

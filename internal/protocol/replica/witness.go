@@ -11,8 +11,8 @@ type Witness interface {
 	SaveIntent(id shard.ID, intent shard.Intent)
 	// Intact reports that the disk has lost nothing since it last caught up.
 	Intact() bool
-	// Left reports that the node has run from another disk since one of its runs from this one, which has not caught up since.
-	Left() bool
+	// Forgot reports that the disk may lack intents from after a boot that is verified: they were damaged, or went to another disk.
+	Forgot() bool
 	// LastStop returns the last run that ended in order as a member of the shard, or zeros.
 	LastStop(id shard.ID) shard.Stop
 	// Whole reports that the machine has run on since a boot, and remembers that the disk has lost nothing of it.

@@ -16,7 +16,7 @@ func (s *Set) intact() bool {
 	if w.Intact() || s.CaughtUp() {
 		return true
 	}
-	return !w.Left() && (s.verifiedIn(config) || s.provenBy != 0 && s.host.Boots.Verified(s.provenBy))
+	return !w.Forgot() && (s.verifiedIn(config) || s.provenBy != 0 && s.host.Boots.Verified(s.provenBy))
 }
 
 // CaughtUp reports that the copy holds all that any earlier boot can have acknowledged. A proof

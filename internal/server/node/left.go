@@ -15,7 +15,7 @@ func (n *node) checkFirstRun(ctx context.Context, boot shard.BootID) error {
 	if first, err := n.store.NeverRan(ctx, n.ID); err != nil || !first {
 		return err
 	}
-	return n.changeStanding(func(s *folder.Standing) { s.CaughtUp, s.First = boot, boot })
+	return n.changeStanding(func(s *folder.Standing) { s.CaughtUp, s.First, s.Left = boot, boot, false })
 }
 
 // noteSurplus comes before the node can free a copy under a new layout.
@@ -54,6 +54,17 @@ func (n *node) checkLastRun(ctx context.Context) error {
 		n.standing.lastRunChecked.Store(true)
 	}
 	return err
+}
+
+// noteLostIntents makes the folder no witness until it has caught up again. The next intent removes the evidence.
+func (n *node) noteLostIntents() {
+	lose := func(s *folder.Standing) { s.CaughtUp, s.Left = 0, true }
+	if err := n.changeStanding(lose); err != nil {
+		n.Logger.Warn("cannot record that this folder may have lost intents", "error", err)
+		n.standing.mu.Lock()
+		defer n.standing.mu.Unlock()
+		lose(&n.standing.saved)
+	}
 }
 
 // reliable reports that the folder holds all that the node has witnessed. A rebuild asks only

@@ -60,10 +60,10 @@ func (n *node) loadStanding(self placement.Node) error {
 		return err
 	}
 	n.standing.mu.Lock()
-	defer n.standing.mu.Unlock()
-	n.standing.self, n.standing.saved = self, n.folder.Standing()
-	if n.standing.intents = intents; lost {
-		n.standing.saved.CaughtUp = 0 // It is no witness until it has caught up again.
+	n.standing.self, n.standing.saved, n.standing.intents = self, n.folder.Standing(), intents
+	n.standing.mu.Unlock()
+	if lost || n.folder.Standing() == (folder.Standing{}) && len(n.folder.Boots()) > 0 { // A lost standing may have said so.
+		n.noteLostIntents()
 	}
 	layout := n.savedLayout()
 	if layout == nil || !errors.Is(n.folder.Distrusted(), folder.ErrCopied) {

@@ -88,7 +88,7 @@ func (w *witness) SaveIntent(id shard.ID, intent shard.Intent) { w.intents.put(i
 
 func (w *witness) Intact() bool { return w.node.reliable() }
 
-func (w *witness) Left() bool { return w.node.left() }
+func (w *witness) Forgot() bool { return w.node.left() }
 
 func (w *witness) LastStop(id shard.ID) shard.Stop { return w.node.standing.stops[id] }
 

@@ -24,7 +24,8 @@ type Standing struct {
 	CaughtUp shard.BootID `json:"caught_up,string"`
 	// First is the node's very first boot, if that is known, until a layout takes a shard from it.
 	First shard.BootID `json:"first,string,omitempty"`
-	// Left says that the node has run from another folder since it ran from this one, which has not caught up again.
+	// Left says that the node has run from another folder, or that this one has lost its intents, and has not caught up since.
+	// It may then lack what the node has witnessed, even since a boot that is Verified.
 	Left bool `json:"left,omitempty"`
 	// Freed has every shard that the node may have freed since FreedSince, which was its First.
 	Freed      shard.IDSet  `json:"freed,omitempty"`
