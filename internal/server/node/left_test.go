@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -32,7 +33,7 @@ func TestAFolderRemembersThatItMayHaveLostIntents(t *testing.T) {
 				check(own.IntentFile(n.standing.intents).Save(folder.Intents{0: {Epoch: 2}}))
 			}
 			run(func(n *node) {
-				check(n.folder.Bind("cluster"))
+				check(errors.Join(os.MkdirAll(filepath.Join(dir, "log"), 0o700), os.MkdirAll(filepath.Join(dir, "state"), 0o700), n.folder.Bind("cluster")))
 				boot, err := n.folder.NewBoot()
 				check(err)
 				check(n.changeStanding(func(s *folder.Standing) { s.CaughtUp = boot }))
