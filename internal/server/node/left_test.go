@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -33,7 +32,10 @@ func TestAFolderRemembersThatItMayHaveLostIntents(t *testing.T) {
 				check(own.IntentFile(n.standing.intents).Save(folder.Intents{0: {Epoch: 2}}))
 			}
 			run(func(n *node) {
-				check(errors.Join(os.MkdirAll(filepath.Join(dir, "log"), 0o700), os.MkdirAll(filepath.Join(dir, "state"), 0o700), n.folder.Bind("cluster")))
+				check(n.folder.Bind("cluster"))
+				for _, part := range []string{n.folder.LogDir(), n.folder.StateDir()} {
+					check(os.WriteFile(filepath.Join(part, "data"), nil, 0o600))
+				}
 				boot, err := n.folder.NewBoot()
 				check(err)
 				check(n.changeStanding(func(s *folder.Standing) { s.CaughtUp = boot }))
