@@ -9,4 +9,4 @@ One such member is enough in a group of under six, and two in a group of under t
 
 **Why it stays.** In a second run, the member's machine is saved with the store. It changes the sync set with that node as its witness and joiner, and confirms a write. The node stops, and the saved machines are resumed. Those that answer have the same state, clocks and messages in both runs. In the second the silent node is an intact member, so P1 forbids going on. `TestS19AResumedSecondaryAnswersNoPrimaryThatItHasDeposed` plays such a run.
 
-**Test.** `TestAMembersAbsenceBesideADeadNodeStopsNoShard` is expected to fail. `TestAnOperatorVouchesForMembersThatWereAwayAsTheStoreRestarted` takes the way out on real processes.
+**Test.** `TestAMembersAbsenceBesideADeadNodeStopsNoShard` and `TestAMembersAbsenceBesideAnEvictedNodeStopsNoShard` are expected to fail. `TestAnOperatorVouchesForMembersThatWereAwayAsTheStoreRestarted` takes the way out on real processes.

@@ -11,7 +11,7 @@ No log said which rule had asked, so the cause of that run is inferred. With the
 It was busy from about 12 s, and the test failed in the same way at 52 s, with the rule for full machines switched off. In 219 s of runs with that rule on, the primary never saw an emptier machine.
 
 **Fix.** A primary logs which of the two rules makes it hand over. The test allows one takeover for each shard, and only if the primary has logged the rule of 40 s at least 40 s into the floods.
-The flooded node is then a saturated secondary, which may be replaced. The test sends the remaining mixes to a new cluster, so that each still meets a primary. The workload and every other limit are as they were.
+The flooded node is then a saturated secondary, which may be replaced. The test sends the interrupted mix, unless it was the first, and the remaining ones to a new cluster. It looks at the counts after each mix, at the request of its second reader. The workload and every other limit are as they were.
 
 **What failed.** A rest of 4 s between the mixes changed the test's timing, and did not help on a yet slower host, where the first mix alone kept the primary busy for 40 s.
 

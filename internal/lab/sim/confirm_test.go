@@ -80,6 +80,19 @@ func TestS19MembersThatWereOnlyAwayGoOn(t *testing.T) {
 	}
 }
 
+func TestAMembersAbsenceBesideAnEvictedNodeStopsNoShard(t *testing.T) {
+	tellOfBug(t, "absence-beside-a-dead-node-stops-the-shard", `
+		cluster nodes=3
+		kill c
+		advance 7s
+		store down
+		freeze a
+		advance 3s
+		resume a
+		advance 3s
+	`, "within 7s writable=yes", "store up \n within 10s writable=yes generation=0")
+}
+
 func TestAMembersAbsenceBesideADeadNodeStopsNoShard(t *testing.T) {
 	tellOfBug(t, "absence-beside-a-dead-node-stops-the-shard", `
 		cluster

@@ -99,13 +99,22 @@ func TestFloodThroughRESP(t *testing.T) {
 }
 
 // floodPrimary floods a new cluster with each mix, which must move no shard. But the mixes outlast busyFor, after which
-// a primary that has been busy throughout must hand over. It then returns the mixes that it has not reached.
-func floodPrimary(t *testing.T, mixes []mix) []mix {
+// a primary that has been busy throughout must hand over. It then returns the mixes that it has not finished.
+func floodPrimary(t *testing.T, mixes []mix) (left []mix) {
 	r := start(t, devcluster.Options{Nodes: 5, Memory: floodMemory})
 	load, primary, began := r.startLoad(), r.Nodes[0], time.Now()
-	handedOver := false
-	for ; len(mixes) > 0 && !handedOver; mixes = mixes[1:] {
-		m := mixes[0]
+	// The log is read last, and a moment later, so that it has any handover that the counts show.
+	handedOver := func() bool {
+		changes := r.failovers()
+		if len(changes) == 0 {
+			return false
+		}
+		if time.Sleep(time.Second); !r.gaveUpAfter(primary, began.Add(busyFor)) {
+			t.Fatal(changes)
+		}
+		return true
+	}
+	for i, m := range mixes {
 		if *floodOrder != "" && m.order != *floodOrder {
 			continue
 		}
@@ -121,16 +130,17 @@ func floodPrimary(t *testing.T, mixes []mix) []mix {
 		if wantOnlyShedding(t, f); flood.answered.Load() == 0 || most > floodMemory*5/4 {
 			t.Error("want progress, in bounded memory")
 		}
-		handedOver = r.gaveUpAfter(primary, began.Add(busyFor))
+		if handedOver() {
+			left = mixes[max(i, 1):] // The first has had all of busyFor.
+			break
+		}
 	}
 	r.awaitFresh(r.Nodes...)
-	if handedOver {
+	if handedOver() {
 		r.wantOneHandover()
-	} else {
-		r.wantNoFailover()
 	}
 	load.finish()
-	return mixes
+	return left
 }
 
 // wantOneHandover allows one takeover of each shard. The first primary still has the flood's connections,
@@ -138,11 +148,11 @@ func floodPrimary(t *testing.T, mixes []mix) []mix {
 func (r *rig) wantOneHandover() {
 	r.t.Helper()
 	var takeovers, evictions int
-	for i, n := range r.Nodes[:shard.FullSet] {
+	for i, n := range r.Nodes {
 		c := r.status(n).Counts
 		takeovers, evictions = takeovers+int(c.Takeovers), evictions+int(c.Evictions)
 		seats := r.copies(n, func(c wire.CopyStatus) bool { _, listed := c.Config.Listed(n.ID); return listed })
-		if c.Alarms > 0 || i == 0 && c.Evictions > 0 || i > 0 && seats < r.Spec.Shards {
+		if c.Alarms > 0 || i == 0 && c.Evictions > 0 || i > 0 && i < shard.FullSet && seats < r.Spec.Shards {
 			r.t.Errorf("%s has %d seats, and counts %d evictions and %d alarms", n.Name, seats, c.Evictions, c.Alarms)
 		}
 	}

@@ -130,11 +130,18 @@ func (r *rig) parentOf(n *devcluster.Node) *devcluster.Node {
 // wantNoFailover fails the test if any sync set has changed.
 func (r *rig) wantNoFailover() {
 	r.t.Helper()
+	for _, change := range r.failovers() {
+		r.t.Error(change)
+	}
+}
+
+func (r *rig) failovers() (changes []string) {
 	for _, n := range r.Nodes[:shard.FullSet] {
 		if c := r.status(n).Counts; c.Takeovers+c.Evictions+c.Alarms > 0 {
-			r.t.Errorf("%s counts %d takeovers, %d evictions and %d alarms", n.Name, c.Takeovers, c.Evictions, c.Alarms)
+			changes = append(changes, fmt.Sprintf("%s counts %d takeovers, %d evictions and %d alarms", n.Name, c.Takeovers, c.Evictions, c.Alarms))
 		}
 	}
+	return changes
 }
 
 // rows is data that can be checked without being kept.
