@@ -25,6 +25,21 @@ type vouching struct {
 	vouches shard.Vouches // For that restart, as last read.
 	waived  []shard.ID    // By an operator, likewise.
 	heldAt  time.Time     // When a swap was last held back after the grace.
+	unnamed bool          // The node has compared the store since that restart, and could speak for no run.
+}
+
+func (v *vouching) noteRuns(restart control.Restart, runs []shard.BootID) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if restart == v.restart {
+		v.unnamed = runs == nil
+	}
+}
+
+func (v *vouching) owesRuns(restart control.Restart) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return restart == v.restart && v.unnamed
 }
 
 func (v *vouching) last() control.Restart {
@@ -55,7 +70,7 @@ func (v *vouching) hear(c *core.Core, restart control.Restart) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if restart != v.restart {
-		v.restart, v.heardAt, v.vouches, v.waived = restart, time.Now(), shard.Vouches{}, nil
+		v.restart, v.heardAt, v.vouches, v.waived, v.unnamed = restart, time.Now(), shard.Vouches{}, nil, false
 		c.StoreRestarted(shard.Restart(restart))
 	}
 }
@@ -68,12 +83,8 @@ func (n *node) vouchForStore(ctx context.Context) {
 		if !restart.InQuestion() || restart == vouched {
 			return nil
 		}
-		var held []shard.Config
-		for _, id := range n.layout.Load().ShardsOf(n.ID) {
-			held = append(held, shard.Config{Shard: id})
-		}
 		intact := n.reliable()
-		stored, err := n.checked(n.readConfigs)(ctx, held)
+		stored, err := n.readHeld(ctx)
 		if err != nil {
 			return err
 		}
@@ -101,12 +112,21 @@ func (n *node) vouchForStore(ctx context.Context) {
 	})
 }
 
+// readHeld returns the stored configs of all this node's shards.
+func (n *node) readHeld(ctx context.Context) ([]shard.Config, error) {
+	var held []shard.Config
+	for _, id := range n.layout.Load().ShardsOf(n.ID) {
+		held = append(held, shard.Config{Shard: id})
+	}
+	return n.checked(n.readConfigs)(ctx, held)
+}
+
 // nameRuns tells the store for which of its runs the node speaks, unless those are the named ones. It returns those that now are,
 // or nil if it can speak for none.
 func (n *node) nameRuns(ctx context.Context, restart control.Restart, stored []shard.Config, named []shard.BootID) ([]shard.BootID, error) {
 	var runs []shard.BootID
 	n.engine.step(func(c *core.Core) { runs = c.Runs(stored) })
-	if runs == nil || slices.Equal(runs, named) {
+	if n.vouching.noteRuns(restart, runs); runs == nil || slices.Equal(runs, named) {
 		return runs, nil
 	}
 	if err := n.store.NameRuns(ctx, restart, n.ID, runs); err != nil {
@@ -191,6 +211,12 @@ func (n *node) swapConfigs(ctx context.Context, batch []shard.Config) ([]shard.C
 	})(ctx, from)
 	if took := time.Since(began); err == nil && took >= slowSwap {
 		n.Logger.Info("waited for the control store to change sync sets", "shards", len(allowed), "took", took.Round(time.Millisecond))
+	}
+	// A swap may settle the one that left the node unsure. Its successor needs the run's name, so that comes before the config takes effect.
+	if err == nil && len(allowed) > 0 && n.vouching.owesRuns(restart) {
+		if later, err := n.readHeld(ctx); err == nil {
+			_, _ = n.nameRuns(ctx, restart, later, nil) // keepNamingRuns repeats a failure.
+		}
 	}
 	return stored, errors.Join(err, held)
 }
