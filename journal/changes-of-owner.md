@@ -22,3 +22,20 @@ The other suspect was a connection's single look of 1 ms for the end of its inpu
 With all nodes frozen for 120 ms twice a second, and three clusters on three cores, 38 of 139,101 keys were wrong before these two changes, and 2 of 270,390 after. A trace of such a run found [a chain that was taken for a circle](bugs/heir-gives-way-to-its-former-owner.md).
 
 **Limits.** A former owner answers after a quarter of a command's time at the latest, or one client that takes no replies would stop the rest. [That case stays](bugs/silent-owner-reorders-writes.md).
+
+## A planned stop
+
+A stop changes no layout, and [closed its connections under ioredis](bugs/planned-stop-swaps-cluster-writes.md), which then picks a random node for each command. So the client must have a new map before its connection ends.
+Each run had eight nodes and 11 to 15 restarts. Clients of ioredis 5.11.1 and 6.2.0 sent ten `INCR`s to each of 7,500 to 13,000 keys. The figures are a client's keys that had them out of order.
+
+| Option | Reads too | Only writes | Only writes, 1 ms apart | Keys that failed with `enableAutoPipelining` |
+|---|---|---|---|---|
+| Close at once | 53 and 81 | 1,543 and 2,145 | 782 and 1,090 | None, or 20 if it never rests |
+| Leave the maps, and after 0.5 s send each command to its own new owner | 0 | 0 | 5 to 14 | 220 and 240 with version 5, which repeats a pipeline only if its errors are alike |
+| Chosen: the same, but first wait for the client to pause, and give all its commands one `MOVED` | 0 | 0 | 0 | 10 for one client of six |
+
+Those failures are ioredis's own refusal of a pipeline whose keys have come to have different owners.
+
+The first half second is exact. A lone read's `MOVED` renews the map, every write runs where it arrives, and the successors wait as in a drain. They are warned first, since a stand-in otherwise waits for nobody.
+`MOVED` for a write is only the last resort, because a new write can pass it. That, and a client that is idle, [stay open](bugs/closed-owner-scatters-writes.md).
+All of this comes before the ports close, so it keeps no other client out. Other libraries are not waited for, since their pools keep idle connections open.

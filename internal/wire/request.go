@@ -153,7 +153,7 @@ func (r *Request) walk(c *codec) {
 		c.bytes(&r.Range.From)
 		number(c, &r.Range.Limit)
 		c.flag(&r.Range.Reverse)
-	case Follow:
+	case Follow, Depart:
 		c.bytes(&r.Tag)
 	case Change:
 		c.write(&r.Write)

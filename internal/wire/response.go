@@ -167,7 +167,7 @@ func (r *Response) walk(c *codec) {
 		c.listed(r)
 	case HandOver:
 		number(c, &r.Count)
-	case Renew, AgreedTime:
+	case Renew, AgreedTime, Depart:
 	case Time:
 		number(c, &r.Clock)
 	case Reach:

@@ -242,6 +242,8 @@ func (c *client) serveBatch() error {
 			c.startCut(req)
 		case req.Verb == wire.HandOver:
 			c.startHandOver(req)
+		case req.Verb == wire.Depart:
+			c.expectDeparture(req)
 		case !req.IsRead():
 			if err := c.describe(req); err != nil {
 				return err

@@ -181,6 +181,7 @@ func (n *node) run(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 		n.drain()
+		n.redis.Load().SendOff()
 		n.stopRedis() // Its last commands need the node's copies, which stop with the protocol.
 		n.stopInOrder()
 		return nil

@@ -67,7 +67,7 @@ func (c *client) probesClosedPort(req *wire.Request) bool {
 		return false
 	}
 	redis := c.node.redis.Load()
-	return redis != nil && redis.Closing()
+	return redis != nil && (redis.Closing() || c.node.owners.Load().Departed())
 }
 
 // startHandOver answers a wire.HandOver. It takes the place of a read that waits.
@@ -84,6 +84,14 @@ func (c *client) startHandOver(req *wire.Request) {
 		}
 		_ = c.send(out) // The connection's reader meets any error too.
 	}()
+}
+
+// expectDeparture answers a wire.Depart.
+func (c *client) expectDeparture(req *wire.Request) {
+	if owners := c.node.owners.Load(); owners != nil {
+		owners.ExpectDeparture(shard.NodeID(req.Tag))
+	}
+	c.out = (&wire.Response{Call: req.Call, Verb: req.Verb}).Append(c.out)
 }
 
 // anyFed reports whether any copy has a recent proof.

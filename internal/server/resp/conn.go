@@ -28,8 +28,8 @@ type conn struct {
 	done        bool // No further command runs, not even one in the window.
 	silent      bool // No further reply is sent.
 	handedOver  bool // To Options.GoClient, which ends it.
-	// cutOff says that the node was so when a cluster client's batch began, and dismissed
-	// that the client has ever been sent away for that.
+	// cutOff says that the node was so when a cluster client's batch began, or that the client overstays,
+	// and dismissed that the client has ever been sent away for that.
 	cutOff, dismissed bool
 	lowerCase         bool          // Some command's name has begun with a small letter.
 	backAt            shard.Instant // Since when the node could serve a dismissed connection again.
@@ -62,6 +62,7 @@ type conn struct {
 	courier  courier
 	arrears  arrears
 	followed map[shard.ID]time.Time // The successions that its writes have waited for.
+	sendOff  sendOff
 	lastCall lastCall
 	card     card
 	queued   queuedInput
@@ -188,7 +189,7 @@ func (c *conn) awaitBatch() error {
 // runBatch starts every whole command that has arrived.
 func (c *conn) runBatch() {
 	c.takeFloor()
-	c.cutOff = c.view.owners != nil && c.view.owners.CutOff()
+	c.cutOff = c.view.owners != nil && (c.view.owners.CutOff() || c.overstays())
 	last := c.presence.batchAt
 	c.presence.beginBatch(c.stream.filled || c.stream.backlog.size() > 0)
 	c.startTiming(last)

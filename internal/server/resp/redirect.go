@@ -15,11 +15,12 @@ import (
 // This file decides when a cluster client gets MOVED. The client sends such a command again
 // later, so whatever ran behind it would have passed it. A node that can serve therefore
 // redirects only a read that comes alone, which is enough to refresh the client's map. A node
-// that is cut off redirects everything, and never again writes for that connection.
+// that is cut off redirects everything, and never again writes for that connection. So does one
+// that is stopping, for a client that overstays.
 
 var (
 	errMoved  = wire.Refuse(wire.Unavailable, "a key's slot has moved to another node")
-	errCutOff = wire.Refuse(wire.Unavailable, "not attempted, because this node has lost touch with the others and sent this connection away")
+	errCutOff = wire.Refuse(wire.Unavailable, "not attempted, because this node is stopping or has lost touch with the others, and sent this connection away")
 )
 
 // redirect answers a command that belongs elsewhere, and reports whether it did.
@@ -27,6 +28,9 @@ func (c *conn) redirect(cmd *command, a args) bool {
 	owners, first := c.view.owners, cmd.firstKey(a)
 	if c.lowerCase = c.lowerCase || a[0][0] >= 'a'; owners == nil || first == 0 {
 		return false
+	}
+	if c.mayBeIoredis() && !c.sendOff.due.Load() {
+		c.sendOff.due.Store(true)
 	}
 	slot := slots.SlotOf(a[first])
 	if c.leaving() {
@@ -58,6 +62,9 @@ func (c *conn) redirect(cmd *command, a args) bool {
 // Only this node is sure to be in it. Other libraries take a MOVED to here as cause to renew their maps.
 func (c *conn) mayBePHP() bool { return c.library == unnamed && c.out.protocol == resp2 }
 
+// mayBeIoredis covers the versions that give no name. phpredis spells every command in capitals, and they do not.
+func (c *conn) mayBeIoredis() bool { return c.library == ioredis || c.mayBePHP() && c.lowerCase }
+
 // alone reports that the present command is the only one in hand, and part of no transaction.
 func (c *conn) alone() bool { return c.onlyInHand() && !c.queuing && !c.multi.placed }
 
@@ -70,6 +77,9 @@ func (c *conn) leaving() bool { return c.cutOff || c.dismissed }
 // it has answered. Without such a node, a command may as well be tried here.
 func (c *conn) dismiss(slot shard.Slot, write bool) bool {
 	heir, exists := c.standIn(slot)
+	if c.sendOff.late {
+		slot, heir, exists = c.wayOut(slot)
+	}
 	if !exists && (!write || !c.dismissed) {
 		return false
 	}

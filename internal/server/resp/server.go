@@ -155,6 +155,8 @@ type Server struct {
 
 	clusterWrites []atomic.Int64 // By shard, the Instant of a cluster client's last.
 
+	departure atomic.Pointer[departure] // Nil until SendOff has taken the node out of the maps.
+
 	mu        sync.Mutex
 	listeners []net.Listener
 	conns     map[*conn]struct{}

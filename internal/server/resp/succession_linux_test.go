@@ -18,7 +18,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// ownerPair is two servers for cluster clients that reach each other, over one fake cluster.
+// ownerPair is two or more servers for cluster clients that reach each other, over one fake cluster.
 type ownerPair struct {
 	*fakeCluster
 	layout  atomic.Pointer[placement.Layout]
@@ -28,10 +28,13 @@ type ownerPair struct {
 }
 
 func (p *ownerPair) Do(ctx context.Context, req *wire.Request, plan route.Plan) (r route.Result) {
-	if req.Verb != wire.HandOver {
+	if req.Verb != wire.HandOver && req.Verb != wire.Depart {
 		return p.fakeCluster.Do(ctx, req, plan)
 	}
-	p.asked.Add(1)
+	if p.asked.Add(1); req.Verb == wire.Depart {
+		p.servers[plan.Node].opts.Owners.ExpectDeparture(shard.NodeID(req.Tag))
+		return r
+	}
 	if onAsk := p.onAsk.Load(); onAsk != nil {
 		(*onAsk)()
 	}
@@ -41,9 +44,9 @@ func (p *ownerPair) Do(ctx context.Context, req *wire.Request, plan route.Plan) 
 	return r
 }
 
-func newOwnerPair(t *testing.T, level shard.Level) *ownerPair {
+func newOwnerPair(t *testing.T, level shard.Level, more ...shard.NodeID) *ownerPair {
 	p := &ownerPair{fakeCluster: newFake(), servers: map[shard.NodeID]*Server{}}
-	layout := &placement.Layout{Groups: []placement.Group{{Nodes: []shard.NodeID{"n0", "n1"}}}, Homes: make([]placement.Home, testShards)}
+	layout := &placement.Layout{Groups: []placement.Group{{Nodes: append([]shard.NodeID{"n0", "n1"}, more...)}}, Homes: make([]placement.Home, testShards)}
 	p.layout.Store(layout)
 	for _, id := range layout.Groups[0].Nodes {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -101,12 +104,40 @@ func (s *Server) hasCreditors() (has bool) {
 	return has
 }
 
+// heldWrite keeps the write of the value "earlier" from committing.
+type heldWrite struct {
+	arrived, passed chan struct{}
+	overtook        atomic.Bool // The value "second" has come.
+}
+
+func (p *ownerPair) holdEarlier() *heldWrite {
+	h := &heldWrite{arrived: make(chan struct{}), passed: make(chan struct{})}
+	p.locked(func() {
+		p.intercept = func(req *wire.Request) *wire.Refusal {
+			switch string(req.Write.Ops[0].Value) {
+			case "earlier":
+				close(h.arrived)
+				<-h.passed
+			case "second":
+				h.overtook.Store(true)
+			}
+			return nil
+		}
+	})
+	return h
+}
+
 // The client renews its map between two writes, while the first waits at n0 behind a commit.
 func TestAKeysWritesKeepTheirOrderWhenItsOwnerChanges(t *testing.T) {
 	for name, change := range map[string]func(*testing.T, *ownerPair) (key string){
 		"n0 is drained": func(_ *testing.T, p *ownerPair) string {
 			defer p.drain("n0")
 			return p.keyOf("n0")
+		},
+		"n0 is stopping": func(t *testing.T, p *ownerPair) string {
+			_, key := p.dialAsIoredis(t)
+			p.servers["n0"].depart()
+			return key
 		},
 		"n1 has restarted": func(_ *testing.T, p *ownerPair) string { return p.keyOf("n1") },
 		"n1 has stalled": func(t *testing.T, p *ownerPair) string {
@@ -117,28 +148,15 @@ func TestAKeysWritesKeepTheirOrderWhenItsOwnerChanges(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			p, arrived, passed := newOwnerPair(t, shard.Level4), make(chan struct{}), make(chan struct{})
-			key := change(t, p)
-			var overtook atomic.Bool
-			p.locked(func() {
-				p.intercept = func(req *wire.Request) *wire.Refusal {
-					switch string(req.Write.Ops[0].Value) {
-					case "earlier":
-						close(arrived)
-						<-passed
-					case "second":
-						overtook.Store(true)
-					}
-					return nil
-				}
-			})
+			p := newOwnerPair(t, shard.Level4)
+			key, h := change(t, p), p.holdEarlier()
 			former, next := p.dial(t, 0), p.dial(t, 1)
 			former.send("SET other earlier\r\n")
-			<-arrived
+			<-h.arrived
 			former.send("SET " + key + " first\r\n")
 			next.send("SET " + key + " second\r\n")
-			eventually(t, "the second write has come", func() bool { return overtook.Load() || p.servers["n0"].hasCreditors() })
-			close(passed)
+			eventually(t, "the second write has come", func() bool { return h.overtook.Load() || p.servers["n0"].hasCreditors() })
+			close(h.passed)
 			former.expect("the writes", fmt.Sprint(former.receiveMany(2), next.receiveMany(1)), "[+OK +OK] [+OK]")
 			p.connect(t).play("GET " + key + " => 'second'")
 		})

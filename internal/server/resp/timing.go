@@ -170,6 +170,14 @@ const (
 	remindEvery = time.Second
 )
 
+// For sendoff.go.
+const (
+	noticeTime = 500 * time.Millisecond // For the successors to hear of a departure.
+	// A client has referralTime to renew its map by itself, and sendOffTime to hang up.
+	referralTime, sendOffTime = 500 * time.Millisecond, 2 * time.Second
+	sendOffLook               = 10 * time.Millisecond
+)
+
 // For server.go.
 const (
 	// DefaultTimeout is the default of Options.Timeout.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -16,6 +17,7 @@ const maxContacts = 4
 // neighbour is what the probes have shown of a node.
 type neighbour struct {
 	placement.Node
+	departure atomic.Pointer[departure] // Its last, or nil.
 
 	mu       sync.Mutex
 	up       bool

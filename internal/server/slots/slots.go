@@ -42,6 +42,7 @@ type Map struct {
 	referredAt [shard.MaxShards]atomic.Int64 // By slot: see Refer.
 
 	successions successions
+	departed    atomic.Bool
 
 	mu         sync.Mutex
 	neighbours map[shard.NodeID]*neighbour
@@ -94,10 +95,11 @@ func (m *Map) build(layout *placement.Layout) *table {
 	owners := ownersElsewhere(self, ranks)
 	for id, nodes := range ranks {
 		for _, node := range nodes {
-			if node.ID == self.ID {
+			if node.ID != self.ID {
+				t.ranks[id] = append(t.ranks[id], m.neighbour(node))
+			} else if !m.Departed() {
 				break
 			}
-			t.ranks[id] = append(t.ranks[id], m.neighbour(node))
 		}
 		t.ranks[id] = append(t.ranks[id], t.self)
 		if rank := t.ranks[id]; 1 < len(rank) && len(rank) <= len(nodes) && !slices.Contains(t.wards, rank[0]) {

@@ -79,7 +79,7 @@ func sameCandidates(a, b *placement.Layout) bool {
 func (m *Map) Succession(id shard.ID, stalledAt shard.Instant) *Succession {
 	t, all := m.current(), &m.successions
 	if len(t.ranks[id]) > 1 {
-		return nil
+		return m.succeedDeparting(t.ranks[id][:len(t.ranks[id])-1])
 	}
 	s, backAt := all.of[id].Load(), max(stalledAt, shard.Instant(all.backAt.Load()))
 	if s == nil || s.backAt < backAt {
@@ -117,22 +117,28 @@ func (m *Map) Forget(id shard.ID, of *Succession, former shard.NodeID) {
 	s := &m.successions
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if rest := *s.of[id].Load(); rest.Since.Equal(of.Since) {
+	if last := s.of[id].Load(); last != nil && last.Since.Equal(of.Since) {
+		rest := *last
 		rest.Formers = slices.DeleteFunc(slices.Clone(rest.Formers), func(n shard.NodeID) bool { return n == former })
 		s.of[id].Store(&rest)
 	}
 }
 
-// Answers reports whether a node takes cluster clients. It may wait for a probe.
+// Answers reports whether a node serves cluster clients. It may wait for a probe.
 func (m *Map) Answers(id shard.NodeID) bool {
+	n := m.listed(id)
+	return n != nil && (n.departing(m.opts.Now) != nil || m.answers(m.ctx, n, verdictLife))
+}
+
+// listed returns nil for a node that the layout lacks.
+func (m *Map) listed(id shard.NodeID) *neighbour {
 	node, listed := m.opts.Layout().Node(id)
 	if !listed {
-		return false
+		return nil
 	}
 	m.mu.Lock()
-	n := m.neighbour(node)
-	m.mu.Unlock()
-	return m.answers(m.ctx, n, verdictLife)
+	defer m.mu.Unlock()
+	return m.neighbour(node)
 }
 
 // untilNewsSpreads returns for how long a new owner may not know that it is one. No client is sent there before.

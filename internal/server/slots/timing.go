@@ -2,6 +2,12 @@ package slots
 
 import "time"
 
+// For departure.go.
+const (
+	// departureLife covers a node's wait for its clients to leave, and its last writes.
+	departureLife = 5 * time.Second
+)
+
 // For probes.go.
 const (
 	// probeTimeout is how long a silent node keeps its shards.
