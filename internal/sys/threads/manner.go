@@ -65,13 +65,15 @@ func (m manner) contention(before, now usage) uint8 {
 var contention atomic.Uint32
 
 // Contention returns how many times as long the process's threads have lately waited for a processor as they
-// have run. It is zero without Govern, outside Linux, and under a policy that an operator has chosen.
+// have run, or the machine for its hypervisor, if that is more. It is zero without Govern, outside Linux,
+// and under a policy that an operator has chosen.
 func Contention() uint8 { return uint8(contention.Load()) }
 
 // sharing keeps a process in the manner that suits its machine.
 type sharing struct {
-	manner manner
-	judged usage
+	manner     manner
+	judged     usage
+	contention uint8
 }
 
 // review takes how long the process has lived and run.
@@ -85,6 +87,5 @@ func (s *sharing) review(lived, ran time.Duration) {
 		schedule(s.manner, next)
 		s.manner = next
 	}
-	contention.Store(uint32(s.manner.contention(s.judged, now)))
-	s.judged = now
+	s.judged, s.contention = now, s.manner.contention(s.judged, now)
 }

@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
@@ -52,7 +54,7 @@ func Govern(ctx context.Context) *Governor {
 		g = newGovernor(runtime.GOMAXPROCS(0), runtime.GOMAXPROCS)
 	}
 	go func() {
-		began, adapts, share := time.Now(), hasUsualPolicy(), new(sharing)
+		began, adapts, share, stolen := time.Now(), hasUsualPolicy(), new(sharing), new(theft)
 		alarm := clock.NewAlarm()
 		defer alarm.Close()
 		for at, used := time.Now(), CPU(); ctx.Err() == nil; {
@@ -62,6 +64,8 @@ func Govern(ctx context.Context) *Governor {
 			g.observe(float64(usedNow-used) / float64(now.Sub(at)))
 			if at, used = now, usedNow; adapts {
 				share.review(now.Sub(began), used)
+				stolen.review(now, procfs.DefaultMountPoint)
+				contention.Store(uint32(max(share.contention, stolen.contention())))
 			}
 		}
 	}()
