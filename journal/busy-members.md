@@ -9,7 +9,7 @@ The accuser's own steps were only about 150 ms late, so its [slack](suspicion.md
 | Option | Verdict |
 |---|---|
 | A higher bound on slack | Slack needs three delays, and the first one already deposes. Not built. |
-| Count any frame as an answer | A deaf primary sends frames too, and would stay. Kept only for members that are known to be busy, and for at most 5 s. |
+| Count any frame as an answer | A deaf primary sends frames too, and would stay. Kept only for members that are known to be busy, and for at most 5 s, [unless they say that they hear nothing](deaf-or-busy.md). |
 | After its own stop, a member waits as long again | Chosen, up to 5 s. |
 | A busy member waits four times the other's last delay | Chosen. A member that is as far behind would do no better. |
 

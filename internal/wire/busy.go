@@ -1,5 +1,7 @@
 package wire
 
+import "github.com/cascade-kv/cascade/internal/shard"
+
 // Busy follows each Ping and Pong from a member that is short of processor time.
 type Busy struct{}
 
@@ -13,3 +15,8 @@ type Contention uint8
 type Contended struct{ By Contention }
 
 func (m *Contended) walk(c *codec) { number(c, &m.By) }
+
+// Silence follows a Ping to a fellow member from which nothing at all has arrived during many steps.
+type Silence struct{ Until shard.Instant }
+
+func (m *Silence) walk(c *codec) { number(c, &m.Until) }

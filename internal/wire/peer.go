@@ -33,7 +33,7 @@ var constructors = []func() slab{
 	blank[SharedRound], blank[SharedAck], blank[SharedProof], blank[WantChanges],
 	// Any version, from shard.Level4 on:
 	blank[FullDeposition], blank[Contended], blank[FullClaim],
-	blank[Standstill],
+	blank[Standstill], blank[Silence],
 }
 
 const (

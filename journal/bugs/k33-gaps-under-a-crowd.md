@@ -19,4 +19,6 @@ which is the whole [wait for a busy member](../busy-members.md), and the deaf se
 
 Of six later runs, only one showed the bug. The host was so busy then that the whole test took twice as long as usual. That run was not traced, and no rule was changed for it.
 
+A deaf member now [gets no such wait](../deaf-or-busy.md). With 44% of the two processors taken, the bug showed in four runs of five before, with 3 to 50% of writes in time. It showed in one of six after, with 96%.
+
 `TestCrowdIsServedWhileThePrimariesRegionIsDeaf` shows it, and is expected to fail.

@@ -15,4 +15,7 @@ both processors were full. Whether those are also the causes on separate machine
 
 Two parts are fixed: clients [leave by their open connections](crowd-waits-to-dial.md), and the gates that shed the busiest shards' writes are [gone](../forwarders-window.md). On a slow host, 17 to 182 reads still failed in three runs of four.
 
+The main cause of those is fixed too: a deaf member [got the whole wait for a busy one](../deaf-or-busy.md), which is as long as a proof lasts. With 44% of the two processors taken, 22 to 359 reads failed in each of five runs before, and none in six after.
+The failover's other waits can still add up to 5 s on a yet slower machine.
+
 `TestCrowdIsServedWhileThePrimariesRegionIsDeaf` shows the failed reads, and is expected to fail.

@@ -110,7 +110,7 @@ type unit struct {
 
 // New replays the log, and returns a Core in its first step. Call End next.
 func New(o Options, now shard.Instant, wall shard.WallTime) *Core {
-	host := &replica.Host{World: o.World, Local: peer.Local{Self: o.Self, Now: now, AwokeAt: now}, BootedAt: now, Wall: wall, Floor: o.Floor, Level: o.Level.Number()}
+	host := &replica.Host{World: o.World, Local: peer.Local{Self: o.Self, Now: now, AwokeAt: now, Level: o.Level.Number()}, BootedAt: now, Wall: wall, Floor: o.Floor}
 	host.Layout, host.Peers = o.Layout, peer.NewTable(&host.Local, o.World.Network)
 	host.SmallCohort = cmp.Or(o.SmallCohort, syncset.DefaultSmallCohort)
 	c := &Core{
@@ -173,6 +173,8 @@ func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
 		c.tellTime(from, m)
 	case *wire.Contended:
 		from.OnContended(m)
+	case *wire.Silence:
+		from.OnSilence(m)
 	case *wire.Padding:
 		from.OnPadding(m)
 	case *wire.TimeOfDay:

@@ -86,8 +86,12 @@ func (p *Peer) SharesLoad(since shard.Instant) bool {
 }
 
 // Grace returns how much longer than usual to wait for a peer that has been a fellow
-// member since a time, and has owed an answer since another. It is zero unless one is busy.
+// member since a time, and has owed an answer since another. It is zero unless one is busy,
+// and for a peer that cannot hear, whose answer no wait would bring.
 func (p *Peer) Grace(since, owed shard.Instant) time.Duration {
+	if p.deafSince(owed) {
+		return 0
+	}
 	var wait time.Duration
 	t := p.table
 	stalled := t.stall.covers(owed, since)

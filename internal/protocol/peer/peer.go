@@ -39,6 +39,7 @@ type Peer struct {
 
 	health
 	fellow
+	hearing
 	padding
 }
 
@@ -97,7 +98,7 @@ func (p *Peer) Backlog(lane wire.Lane) int {
 
 // Heard notes a frame from a boot of the peer, before its messages are handled.
 func (p *Peer) Heard(boot shard.BootID) {
-	p.HeardAt = p.table.local.Now
+	p.HeardAt, p.pingsSinceHeard = p.table.local.Now, 0
 	if boot != p.Boot {
 		p.Boot, p.clock, p.leaving, p.downAt = boot, freshness.Clock{}, false, 0
 		p.Lookout, p.stoppedAt = freshness.Lookout{}, 0
@@ -129,6 +130,7 @@ func (p *Peer) Ping() {
 		Sent: local.Now, Leaving: local.Leaving, Followers: p.Report.Followers, Lagging: p.Report.Lagging,
 	})
 	p.tellLoad()
+	p.tellSilence()
 }
 
 // Watch keeps pings going at this interval, for as long as it is called.
@@ -159,7 +161,7 @@ func (p *Peer) OnPong(m *wire.Pong) {
 		return
 	}
 	p.leaving, p.busy = p.leaving || m.Leaving, false
-	p.Read, p.contention = m.Read, 0
+	p.Read, p.contention, p.unheardUntil = m.Read, 0, 0
 	if p.noticeStop(m.Read); !p.clock.Keen(local.Now) {
 		p.timedSince = local.Now
 	}

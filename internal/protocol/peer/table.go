@@ -44,6 +44,9 @@ type Local struct {
 	// Disk is as of its last change of Space or Stalled.
 	Disk       wire.DiskStatus
 	Contention wire.Contention
+	// Level is the cluster's feature level. It never falls, and other nodes may learn of a rise sooner or later.
+	// So it says what this node may send. Whatever arrives is understood, at any level.
+	Level shard.Level
 }
 
 // Awake is a clock that stands still while the node is paused. Request ids age by

@@ -69,9 +69,6 @@ type Host struct {
 	Wall   shard.WallTime // This machine's own. Expiry goes by TimeOfDay.
 	Clocks walltime.Clock
 	Layout *placement.Layout
-	// Level is the cluster's feature level. It never falls, and other nodes may learn of a rise sooner or later.
-	// So it says what this node may send. Whatever arrives is understood, at any level.
-	Level  shard.Level
 	Peers  *peer.Table
 	Counts wire.Counts
 
