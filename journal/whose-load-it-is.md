@@ -12,7 +12,7 @@ A primary that is late because of a burst should stay, since the burst would fol
 | The share of a processor that the process gets | A node with little work gets little too. Not built. |
 | The machine's idle time | It misses an affinity mask, and a node that fills its own machine has none either. Not built. |
 | **How long the threads wait for a processor, for each second that they run** | Chosen. It was [already read](full-machines.md#when). A node that fills its own machine has about 1, and the starved primary at full size had 7.5. |
-| The hypervisor's stolen time | It would cover [what is left](bugs/unseen-starvation.md). It cannot be caused from inside a machine, so it could not be tried. Not built. |
+| The hypervisor's stolen time | [Added later](bugs/unseen-starvation.md). It cannot be caused from inside a machine, so it was tried only with made-up figures. |
 
 The figure is compared, and not only held against a limit. Where all nodes share their processors, each has a high one, and a move gains nothing. So a machine counts as fuller from 4, if that is three times the other's. A node of an older release sends none, so all this waits for feature level 4.
 
