@@ -12,6 +12,7 @@ The runs had two to five processors of a machine whose load was two to four time
 | Three tests of the control store [ran out of time](steady-tests.md) under the race detector. | 12 times each, with that detector | All passed. |
 | A far cluster client's [writes stayed unknown](bugs/far-recorder-never-settles.md) after power losses. | Twelve go-redis cluster clients with a timeout of 1.5 s and added round trips of 0, 170 and 215 ms, through two power losses of twelve nodes, without TLS | All 2,636 writes settled and were read back. The longest took 4.4 s. |
 | [Writes were shed](rig-runs.md) after a third power loss, and when a deaf region returned. | One run of those faults, with 24 nodes and 300 clients, on two processors of which bursts took 29% | None was shed, and no request failed in the 10 s after the region returned. But each [recovery](bugs/k20-crowd-after-power-loss.md) was slower than the last: with power losses 27 s apart, the takeovers came after 7, 11 and 14 s, and the primary's replay took 1.3, 3.9 and 7.0 s. |
+| A control member [kept another history](bugs/control-histories-differ-behind-eight-restarts.md), and an outside etcd [stayed full](bugs/full-etcd-waits-after-one-failure.md), once each. | Their tests, six times each, three at a time on three processors | All passed, which says little of failures so rare. |
 
 | Loosened test | Now |
 |---|---|
