@@ -130,7 +130,7 @@ func (c *conn) push(p *ticket) {
 			p.commandBytes += j.transaction.retained
 		}
 		j.at, t.waiting = c.commandAt, append(t.waiting, task{j, p})
-		c.login.writing = c.login.writing || j.changes()
+		c.noteJob(j)
 		c.seat.queue(j, 1)
 	}
 	f.queue, f.commandBytes = append(f.queue, p), f.commandBytes+p.commandBytes

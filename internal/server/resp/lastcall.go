@@ -27,16 +27,23 @@ type lastCall struct {
 	// midway says that a pipeline has written, and that the network may be holding more of it.
 	midway bool
 	// wrote says that the connection has ever written.
-	wrote bool
+	wrote atomic.Bool
 	// repliedAt is the Instant at which such a one last sent replies, since it must close.
 	repliedAt atomic.Int64
+}
+
+// noteJob comes before a job starts, since the rest of its batch may take long.
+func (c *conn) noteJob(j *job) {
+	if !c.login.writing && j.changes() {
+		c.login.writing = true
+		c.lastCall.wrote.Store(true)
+	}
 }
 
 // notePiece follows a batch.
 func (c *conn) notePiece() {
 	l, s := &c.lastCall, &c.stream
 	inCommand := len(s.unread()) > 0
-	l.wrote = l.wrote || c.login.writing
 	l.midway = (l.midway || c.login.writing) && (inCommand || s.cursor()-l.pieceEnd >= packetBytes) && c.library.resendsPipelines()
 	if !inCommand {
 		l.pieceEnd = s.cursor()
@@ -141,15 +148,24 @@ func (c *conn) pipelineEnd() (end offset, final bool) {
 
 // noteReplies follows the sending of replies.
 func (c *conn) noteReplies() {
-	if c.lastCall.wrote && c.closing() {
+	if c.lastCall.wrote.Load() && c.closing() {
 		c.lastCall.repliedAt.Store(int64(clock.Now()))
 	}
+}
+
+// lastReply brings repliedAt up to date, and returns it. One write can last for many seconds while its client reads.
+func (c *conn) lastReply() shard.Instant {
+	at := &c.lastCall.repliedAt
+	if last, caller := at.Load(), link.CallerOf(c.stream.socket); caller.Full && c.lastCall.wrote.Load() {
+		at.CompareAndSwap(last, max(last, int64(clock.Now().Add(-caller.Unanswered))))
+	}
+	return shard.Instant(at.Load())
 }
 
 // cut closes the socket of a connection whose time is up. A writer that is still taking replies gets
 // up to so much overtime, since it would repeat its writes for lack of the last one.
 func (c *conn) cut(overtime time.Duration) {
-	last := shard.Instant(c.lastCall.repliedAt.Load())
+	last := c.lastReply()
 	if overtime <= 0 || last == 0 || clock.Now().Sub(last) > lastReplyTime {
 		_ = c.stream.socket.Close()
 		return

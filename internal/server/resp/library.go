@@ -36,6 +36,11 @@ func (l library) resendsPipelines() bool { return l != ioredis && l != nodeRedis
 // closesAtEOF reports that it closes even an idle connection once it has read to its end. Until then it may be busy.
 func (l library) closesAtEOF() bool { return l == ioredis || l == nodeRedis }
 
+// mayBeOldIoredis reports that the client could be a version of ioredis or iovalkey that gives no name.
+func (c *conn) mayBeOldIoredis() bool {
+	return c.library == unnamed && c.out.protocol == resp2 && c.lowerCase
+}
+
 // findsKeyAt reports that its cluster client routes a command of Cascade's own by the key at a place. Zero is no key.
 func (l library) findsKeyAt(place int) bool {
 	switch l {

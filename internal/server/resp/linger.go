@@ -24,9 +24,9 @@ var briefLinger = linger{silence: lingerTime, limit: lingerTime}
 
 func (c *conn) linger() linger {
 	switch {
-	case !c.lastCall.wrote || clock.Now().Sub(c.presence.movedAt) > c.server.closingLimit():
+	case !c.lastCall.wrote.Load() || clock.Now().Sub(c.presence.movedAt) > c.server.closingLimit():
 		return briefLinger
-	case c.library.closesAtEOF():
+	case c.library.closesAtEOF() || c.mayBeOldIoredis():
 		return linger{silence: longLastCallTime, limit: longLastCallTime}
 	default: // A pool may never look at an idle connection.
 		return linger{silence: lingerTime, limit: longLastCallTime}

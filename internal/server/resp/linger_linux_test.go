@@ -44,10 +44,17 @@ func TestAWriterThatHasYetToReadItsRepliesIsNotReset(t *testing.T) {
 		{library: "ioredis", command: "INCR", idle: time.Minute, closesAt: never, want: lingerTime},
 		{library: "ioredis", command: "GET", sendsEvery: often, closesAt: never, want: lingerTime},
 		{library: "redis-py", command: "INCR", closesAt: never, want: lingerTime},
+		{command: "incr", closesAt: busy, want: busy},
+		{command: "INCR", closesAt: never, want: lingerTime},
+		{library: "go-redis", command: "incr", closesAt: never, want: lingerTime},
 	} {
 		u := newUnserved(t, Options{})
 		node := u.accept()
-		u.send("CLIENT SETINFO LIB-NAME " + c.library + "\r\n" + c.command + " a\r\n")
+		greeting := ""
+		if c.library != "" {
+			greeting = "CLIENT SETINFO LIB-NAME " + c.library + "\r\n"
+		}
+		u.send(greeting + c.command + " a\r\n")
 		node.logOut()
 		node.serveBatch()
 		client := &deafClient{Conn: u.socket, sendsEvery: c.sendsEvery, closesAt: c.closesAt}

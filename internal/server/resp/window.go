@@ -129,7 +129,7 @@ func (c *conn) enqueue(j *job) {
 		j.step.reply(&c.out, &j.result)
 		return
 	}
-	c.login.writing = c.login.writing || j.changes()
+	c.noteJob(j)
 	w.mixed = w.mixedBy(j)
 	w.spread, w.writes, w.strict = w.spreadBy(j), w.writes || j.writes(), w.strict || j.strict()
 	w.jobs, w.rows = append(w.jobs, j), w.rows+j.rows()
