@@ -26,7 +26,7 @@ With three shards on six machines, each owner in turn lost all packets to the ot
 The price is that such a client stays with that node, which need not hold the shard.
 
 **What is left.** With one shard the map names only the node that is cut off. The manual promises that this answers `MOVED` and names another machine, that there is no `ASK`, and that an owner has no replicas. Any answer within those promises crashes the library.
-A second master without slots [breaks the scan of a tag](spares-break-a-tag-scan.md), which works today just where there is one owner. A map also lacks the node that is named if it is from before that became an owner, or from a moment when it was down. No node can know that.
+A second master without slots [breaks the scan of a tag](spares-break-a-tag-scan.md), which works today just where there is one owner. A map also lacks the node that is named if it is from before that became an owner, or from a moment when it was down, unless [the node saw that it still was](refuge-is-a-dead-node.md).
 
 **Tests.** `TestANamelessClientIsReferredOnlyToTheNodeThatItAsked`, `TestPhpredisOutlivesAnOwnerThatItsMapLacks`, `TestANodeThatIsCutOffSendsOnlyPHPToAnOwnerInPlaceOfTheHeir` and `TestARefugeIsInEveryMapThatHasASecondOwner`.
 `TestPhpredisOutlivesACutWhoseHeirItsMapLacks` is expected to fail.

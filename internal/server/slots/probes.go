@@ -22,6 +22,7 @@ type neighbour struct {
 	mu       sync.Mutex
 	up       bool
 	judgedAt shard.Instant
+	heardAt  shard.Instant // When it last answered, or zero.
 	lostAt   shard.Instant // When its present silence was first noticed, or zero.
 	probing  chan struct{} // If not nil, closed when the probe in flight ends.
 }
@@ -64,7 +65,7 @@ func (m *Map) probe(n *neighbour) {
 		m.successions.backAt.Store(int64(n.judgedAt))
 	}
 	if up {
-		n.lostAt = 0
+		n.lostAt, n.heardAt = 0, n.judgedAt
 	} else if n.lostAt == 0 {
 		n.lostAt = n.judgedAt
 	}

@@ -9,10 +9,53 @@ import (
 
 // Refuge is Heir for a client that can only be sent to a node of its map. It returns another
 // machine's node that owns some shard while all are up, or the heir if there is none.
+// If that one was down before this node lost touch, it returns an owner of that time.
 func (m *Map) Refuge(slot shard.Slot) (placement.Node, bool) {
 	t := m.current()
 	id := t.shardOf(slot)
-	return t.refuges[id], t.heirs[id] != nil
+	usual := t.refuges[id]
+	if usual == nil {
+		return placement.Node{}, false
+	}
+	survivor := t.survivor(usual)
+	if survivor == nil {
+		return usual.Node, true
+	}
+	if len(t.ranks[id]) == 1 {
+		m.noteStandIn(id, survivor.ID)
+	}
+	return survivor.Node, true
+}
+
+// survivor returns another machine's owner that has answered well after a silent node last did, or nil.
+// It prefers a usual owner, since the maps from before the silence have that too.
+func (t *table) survivor(of *neighbour) (standIn *neighbour) {
+	last, silent := of.lastAnswer()
+	if !silent {
+		return nil
+	}
+	outlived := func(n *neighbour) bool {
+		at, _ := n.lastAnswer()
+		return elsewhere(t.self.Node, n.Node) && at.Sub(last) > verdictLife
+	}
+	for _, rank := range t.ranks {
+		if outlived(rank[0]) {
+			return rank[0]
+		} else if standIn == nil && rank[0] == of && outlived(rank[1]) {
+			standIn = rank[1]
+		}
+	}
+	return standIn
+}
+
+func (n *neighbour) lastAnswer() (at shard.Instant, silentSince bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.heardAt, n.lostAt != 0
+}
+
+func elsewhere(self, n placement.Node) bool {
+	return n.ID != self.ID && (self.Host == "" || n.Host != self.Host)
 }
 
 // ownerSet has nodes that come first for some shard.
@@ -25,7 +68,7 @@ type ownerSet struct {
 func ownersElsewhere(self placement.Node, ranks [][]placement.Node) ownerSet {
 	o := ownerSet{has: map[shard.NodeID]bool{}}
 	for _, rank := range ranks {
-		if id := firstOf(rank); id != "" && id != self.ID && !o.has[id] && (self.Host == "" || rank[0].Host != self.Host) {
+		if id := firstOf(rank); id != "" && !o.has[id] && elsewhere(self, rank[0]) {
 			o.nodes, o.has[id] = append(o.nodes, rank[0]), true
 		}
 	}

@@ -55,7 +55,7 @@ type table struct {
 	ranks  [][]*neighbour // By shard. Each ends with this node, at the latest.
 	// heirs has, by shard, the best candidate but this node, on another machine if there is one, or nil.
 	heirs    []*neighbour
-	refuges  []placement.Node            // By shard, if it has an heir: see Refuge.
+	refuges  []*neighbour                // By shard, if it has an heir: see Refuge.
 	standIns map[shard.ID][]shard.NodeID // For its own shards, those that clients use while it is away.
 	contacts []shard.NodeID
 	wards    []*neighbour // The owners that this node could stand in for.
@@ -89,7 +89,7 @@ func (m *Map) build(layout *placement.Layout) *table {
 	}
 	t := &table{
 		layout: layout, self: m.neighbour(self), contacts: contacts(layout, self), standIns: map[shard.ID][]shard.NodeID{},
-		ranks: make([][]*neighbour, layout.Shards()), heirs: make([]*neighbour, layout.Shards()), refuges: make([]placement.Node, layout.Shards()),
+		ranks: make([][]*neighbour, layout.Shards()), heirs: make([]*neighbour, layout.Shards()), refuges: make([]*neighbour, layout.Shards()),
 	}
 	ranks := rank(layout, self.Region)
 	owners := ownersElsewhere(self, ranks)
@@ -106,7 +106,7 @@ func (m *Map) build(layout *placement.Layout) *table {
 			t.wards = append(t.wards, rank[0])
 		}
 		if others := apart(layout, self, nodes); len(others) > 0 {
-			t.heirs[id], t.refuges[id] = m.neighbour(others[0]), owners.refuge(shard.ID(id), others)
+			t.heirs[id], t.refuges[id] = m.neighbour(others[0]), m.neighbour(owners.refuge(shard.ID(id), others))
 		}
 		if len(nodes) > 1 && nodes[0].ID == self.ID {
 			t.standIns[shard.ID(id)] = []shard.NodeID{nodes[1].ID, t.heirs[id].ID, t.refuges[id].ID}

@@ -109,6 +109,21 @@ func (m *Map) succeedStandIns(id shard.ID, t *table, backAt shard.Instant) *Succ
 	return next
 }
 
+// noteStandIn follows the sending of a shard's clients to a node that its standIns may lack.
+func (m *Map) noteStandIn(id shard.ID, node shard.NodeID) {
+	all := &m.successions
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	var next Succession
+	if last := all.of[id].Load(); last != nil {
+		next = *last
+	}
+	if !slices.Contains(next.Formers, node) {
+		next.Formers = append(slices.Clone(next.Formers), node)
+		all.of[id].Store(&next)
+	}
+}
+
 // MapsMayBeOld reports that it is too early to take a lack of writes at the former owners for the end of a succession.
 func (m *Map) MapsMayBeOld(s *Succession) bool { return m.opts.Now() < s.until }
 
