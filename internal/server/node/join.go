@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/cluster/control"
@@ -58,10 +59,19 @@ func (n *node) join(ctx context.Context) (shard.BootID, error) {
 	n.defendName(boot)
 	if saved := n.savedLayout(); saved != nil {
 		n.layout.Store(saved)
-		return boot, n.saveLevels(saved)
+		err = n.saveLevels(saved)
+	} else {
+		err = n.enrol(ctx, boot)
 	}
-	return boot, n.enrol(ctx, boot)
+	if err != nil {
+		return 0, err
+	}
+	// The layout under which the copies came may have been lost.
+	return boot, n.noteSurplus(n.storedShards(), n.layout.Load())
 }
+
+// storedShards returns the shards of which the disk holds anything, some of them twice.
+func (n *node) storedShards() []shard.ID { return slices.Concat(n.state.Shards(), n.log.Shards()) }
 
 // openForCluster opens the storage, unless the control store is another cluster's. After a power
 // loss the store is starting too, so a node that has been placed opens it while it waits for the answer.

@@ -28,7 +28,7 @@ func (n *node) saveLayout(layout *placement.Layout) error {
 
 // keepLayout saves the next layout, or stops the node and reports false.
 func (n *node) keepLayout(old, next *placement.Layout) bool {
-	err := n.noteSurplus(old, next)
+	err := n.noteSurplus(old.ShardsOf(n.ID), next)
 	if err == nil {
 		err = n.saveLayout(next)
 	}

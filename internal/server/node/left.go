@@ -19,9 +19,9 @@ func (n *node) checkFirstRun(ctx context.Context, boot shard.BootID) error {
 }
 
 // noteSurplus comes before the node can free a copy under a new layout.
-func (n *node) noteSurplus(old, next *placement.Layout) error {
+func (n *node) noteSurplus(held []shard.ID, next *placement.Layout) error {
 	kept := next.ShardsOf(n.ID)
-	lost := slices.DeleteFunc(slices.Clone(old.ShardsOf(n.ID)), func(id shard.ID) bool { _, found := slices.BinarySearch(kept, id); return found })
+	lost := slices.DeleteFunc(slices.Clone(held), func(id shard.ID) bool { _, found := slices.BinarySearch(kept, id); return found })
 	if len(lost) == 0 {
 		return nil
 	}

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -257,7 +256,7 @@ func (n *node) serve(boot shard.BootID) {
 		},
 		Self: shard.Member{Node: n.ID, Boot: boot}, Floor: n.store.Floor(), Layout: layout, Level: n.level(), Release: tree.DefaultRelease,
 		ReceiptBytes: memoryOf(n.Options).receipts(), Answered: n.engine.answerCrowds, Adopted: n.adopted,
-		Seats: n.seats.found, Disposal: disposal{n, ctx}, Stored: slices.Concat(n.state.Shards(), n.log.Shards()),
+		Seats: n.seats.found, Disposal: disposal{n, ctx}, Stored: n.storedShards(),
 	}, clock.Now(), n.engine.time.own()))
 	n.groupRouter.connect = func() *route.Router {
 		return route.New(n.layout.Load(), route.Options{Credentials: n.credentials, Operator: true})
