@@ -21,6 +21,6 @@ Status: fixed from feature level 4.
 | Always hear the joiners that intents name | Every failover after any restart of the store would take another round trip. |
 | Name no run after any swap of unknown outcome | Members that were only killed would doubt each other's disks after most outages of the store. |
 
-**Cost.** Just after a restart of the store, a shard with a silent member also waits while half of its next witnesses are silent. The last release's intents and vouches say too little for either rule, so both wait for level 4.
+**Cost.** Just after a restart of the store, a shard with a silent member also waits while half of its next witnesses are silent, and [so does one with a silent joiner](unsettled-swap-waits-for-dead-followers.md). The last release's intents and vouches say too little for either rule, so both wait for level 4.
 
 **Tests.** `TestS10AnUnheardWinMayHaveBroughtNewWitnesses` and `TestS10AnUnheardWinMayHaveSeatedAJoiner` failed under five seeds of five without the fix.

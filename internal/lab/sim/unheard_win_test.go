@@ -50,6 +50,23 @@ func TestS10AnUnheardWinMayHaveSeatedAJoiner(t *testing.T) {
 	}
 }
 
+func TestThreeMembersGoOnWithoutTheFollowersOfAnUnsettledSwap(t *testing.T) {
+	tellOfBug(t, "unsettled-swap-waits-for-dead-followers", `
+		cluster
+		store parks
+		pause c
+		within 3s parked=yes
+		crash f1,f2
+		isolate a,b,c
+		restart c
+		store up
+		advance 500ms
+		restart-store 1
+		mend
+		advance 3s
+	`, "within 7s writable=yes", "start f1,f2 \n within 10s writable=yes generation=0")
+}
+
 func TestS10ADeadJoinerIsNotAwaitedOnceItsWitnessesHaveAnswered(t *testing.T) {
 	tell(t, `
 		cluster nodes=4
