@@ -158,11 +158,12 @@ func (n *node) purgeInTurn(ctx context.Context) {
 	turnLog := func(record *folder.Purge, seal *replica.Mark) {
 		insist(n.state.Flush)
 		insist(func() error { return n.log.Forget(ctx, *seal) })
-		record.Pasts[0] = earliest(record.Pasts[0], n.oldestEntry()) // It may have been held, or have come late.
+		opened := max(record.Sealed, record.HalfwaySealed)
 		insist(func() (err error) {
 			*seal, err = n.log.Seal(ctx)
 			return err
 		})
+		record.Pasts[0] = earliest(record.Pasts[0], n.oldestEntry(opened)) // It may have been held, or have come late.
 		record.Pasts = [...]time.Time{{}, record.Pasts[0], record.Pasts[1]}
 	}
 	passed := func(span time.Duration, from time.Time) bool {

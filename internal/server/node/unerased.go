@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -32,12 +33,12 @@ func (n *node) keepsFiles() (ended func()) {
 	return n.purges.keep(since)
 }
 
-// oldestEntry returns the earliest date in the log, or zero.
-func (n *node) oldestEntry() (oldest time.Time) {
+// oldestEntry returns the earliest date of the entries that were added or copied forward after a seal, or zero.
+func (n *node) oldestEntry(seal replica.Mark) (oldest time.Time) {
 	for _, id := range n.log.Shards() {
-		if extent := n.log.Extent(id); extent.Base != extent.Last {
+		if at := n.log.FirstAfter(id, seal); at != 0 {
 			// Whoever needs an entry meets its error too.
-			if first, _ := n.log.Read(id, extent.Base.Position+1, extent.Base.Position+1, 1); len(first) > 0 && first[0].Date() != 0 {
+			if first, _ := n.log.Read(id, at, at, 1); len(first) > 0 && first[0].Date() != 0 {
 				oldest = earliest(oldest, time.UnixMilli(int64(first[0].Date())))
 			}
 		}

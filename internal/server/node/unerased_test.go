@@ -68,3 +68,17 @@ func TestANodeClaimsNoErasureOfTheFilesThatASnapshotKeeps(t *testing.T) {
 		}
 	}
 }
+
+// An entry leaves the disk with the stretch that it is in, whatever later stretches it has lived through.
+func TestAnOldEntryCountsOnlyAgainstItsOwnStretchOfTheLog(t *testing.T) {
+	n, now := nodeWithAnEntry(t), time.Now()
+	first, err := n.log.Seal(t.Context())
+	succeed(t, err)
+	n.log.Append(0, []shard.Entry{shard.Draft{Epoch: 1, Date: shard.WallTime(now.Add(-2 * time.Hour).UnixMilli())}.After(n.log.Extent(0).Last)})
+	second, err := n.log.Seal(t.Context())
+	succeed(t, err)
+	succeed(t, n.folder.SavePurge(folder.Purge{Began: now.Add(-31 * time.Minute), HalfwayAt: now.Add(-61 * time.Minute), HalfwaySealed: first, Sealed: second}))
+	if after := purgeUntil(t, n, func(p folder.Purge) bool { return p.HalfwaySealed > first }); !earliest(after.Pasts[:]...).IsZero() {
+		t.Errorf("the newest stretch has no entry, and the record is %+v", after)
+	}
+}

@@ -2,8 +2,10 @@ package wal
 
 import (
 	"context"
+	"slices"
 
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
@@ -50,6 +52,21 @@ func (l *Log) Forget(ctx context.Context, upTo replica.Mark) error {
 		}
 	}
 	return nil
+}
+
+// FirstAfter returns a shard's lowest position whose entry lies past a mark from Seal, or zero.
+func (l *Log) FirstAfter(id shard.ID, seal replica.Mark) shard.Position {
+	if seal >= l.End() {
+		seal = 0 // As in Forget.
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	x := l.index(id)
+	i := slices.IndexFunc(x.places, func(p place) bool { return p.end() > address(seal) })
+	if i < 0 {
+		return 0
+	}
+	return x.Base.Position + 1 + shard.Position(i)
 }
 
 // unwantedEnd returns the end of the segments that Forget has asked to remove, or zero if none is left.
