@@ -25,7 +25,7 @@ spec:
     metadata:
       labels: {app: cascade-gateway}
     spec:
-      terminationGracePeriodSeconds: 30
+      terminationGracePeriodSeconds: 40
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext:

@@ -32,7 +32,7 @@ spec:
     metadata:
       labels: {app: cascade-node}
     spec:
-      terminationGracePeriodSeconds: 30
+      terminationGracePeriodSeconds: 40
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext:

@@ -10,6 +10,8 @@ Status: fixed.
 
 **Fix.** While replies wait for room, the kernel is asked when it last sent any. A connection counts as a writer as soon as it has taken a write. None of the ten was then cut, and redis-py counted once, at a node and at a gateway.
 
+The files in `deploy` allowed 30 s for the longest stop, of which a gateway spends 5 before it begins, and a node some on its roles. They now allow 40.
+
 **Cost.** macOS does not tell that time, so a writer that has stopped reading gets all of the overtime there.
 
 **Test.** `TestAWriterCountsAsTakingRepliesInTheMiddleOfOneWrite`.
