@@ -31,7 +31,7 @@ type conn struct {
 	// cutOff says that the node was so when a cluster client's batch began, or that the client overstays,
 	// and dismissed that the client has ever been sent away for that.
 	cutOff, dismissed bool
-	lowerCase         bool          // Some command's name has begun with a small letter.
+	lowerCase         bool          // Some command has been inSmallLetters.
 	backAt            shard.Instant // Since when the node could serve a dismissed connection again.
 	referredAt        shard.Instant // When it began, or a read last got MOVED.
 
@@ -164,6 +164,7 @@ func (c *conn) finishBatch() bool {
 	c.shared.end()
 	c.endBatch()
 	c.endDismissal()
+	c.noteRest()
 	c.makeLastCall()
 	c.unload()
 	c.flush()

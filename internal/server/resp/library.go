@@ -1,6 +1,9 @@
 package resp
 
-import "bytes"
+import (
+	"bytes"
+	"strings"
+)
 
 // library is what a client has called itself with CLIENT SETINFO, as far as that matters.
 type library uint8
@@ -36,9 +39,9 @@ func (l library) resendsPipelines() bool { return l != ioredis && l != nodeRedis
 // closesAtEOF reports that it closes even an idle connection once it has read to its end. Until then it may be busy.
 func (l library) closesAtEOF() bool { return l == ioredis || l == nodeRedis }
 
-// mayBeOldIoredis reports that the client could be a version of ioredis or iovalkey that gives no name.
-func (c *conn) mayBeOldIoredis() bool {
-	return c.library == unnamed && c.out.protocol == resp2 && c.lowerCase
+// inSmallLetters reports that a library has spelled a command so. Cascade's own commands are spelled by the program.
+func inSmallLetters(cmd *command, a args) bool {
+	return a[0][0] >= 'a' && !strings.HasPrefix(cmd.name, "cs.")
 }
 
 // findsKeyAt reports that its cluster client routes a command of Cascade's own by the key at a place. Zero is no key.

@@ -26,7 +26,7 @@ func (c *conn) linger() linger {
 	switch {
 	case !c.lastCall.wrote.Load() || clock.Now().Sub(c.presence.movedAt) > c.server.closingLimit():
 		return briefLinger
-	case c.library.closesAtEOF() || c.mayBeOldIoredis():
+	case c.library.closesAtEOF() || c.mayBeIoredis():
 		return linger{silence: longLastCallTime, limit: longLastCallTime}
 	default: // A pool may never look at an idle connection.
 		return linger{silence: lingerTime, limit: longLastCallTime}

@@ -26,7 +26,7 @@ var (
 // redirect answers a command that belongs elsewhere, and reports whether it did.
 func (c *conn) redirect(cmd *command, a args) bool {
 	owners, first := c.view.owners, cmd.firstKey(a)
-	if c.lowerCase = c.lowerCase || a[0][0] >= 'a'; owners == nil || first == 0 {
+	if c.lowerCase = c.lowerCase || inSmallLetters(cmd, a); owners == nil || first == 0 {
 		return false
 	}
 	if c.mayBeIoredis() && !c.sendOff.due.Load() {

@@ -38,7 +38,7 @@ func TestANodeThatIsCutOffSendsOnlyPHPToAnOwnerInPlaceOfTheHeir(t *testing.T) {
 	s := NewServer(Options{Node: owner.ID, Cluster: "test", Shards: testShards, Local: f, Router: f, Owners: owners})
 	defer s.Close()
 	go func() { _ = s.ServeCluster(listener) }()
-	for greeting, target := range map[string]placement.Node{"PING": refuge, "ping": heir, "HELLO 3": heir, asRedisPy: heir} {
+	for greeting, target := range map[string]placement.Node{"PING": refuge, "cs.homes": refuge, "ping": heir, "HELLO 3": heir, asRedisPy: heir} {
 		c := dial(t, listener.Addr().String())
 		c.do("%s", greeting)
 		c.play(fmt.Sprintf("GET a => -MOVED ... %s\nSET a 1 => -MOVED ... %[1]s", target.Addr))

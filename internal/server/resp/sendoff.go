@@ -24,6 +24,9 @@ type sendOff struct {
 	late bool        // Every command gets MOVED.
 	// way has the node and, as its first, the slot of each such MOVED. ioredis sends a pipeline again only if its errors are alike.
 	way *slots.Range
+
+	batchEnd offset
+	amid     bool // The last batch was only part of a pipeline, though it may have ended between two commands.
 }
 
 // departure is when a node left the maps, and what they showed until then.
@@ -73,6 +76,14 @@ func (s *Server) hasClientsToSendOff() (has bool) {
 	return has
 }
 
+// noteRest comes before a batch's last replies leave. A backlog or a large read may end where the client's kernel
+// had to hold the rest. Input behind a small one is no such sign, or a busy client would never be sent away.
+func (c *conn) noteRest() {
+	o, p, end := &c.sendOff, &c.presence, c.stream.cursor()
+	mayHold := p.drained || end-o.batchEnd >= crowdedReadBytes
+	o.batchEnd, o.amid = end, p.backlogged || mayHold && o.due.Load() && link.Unread(c.stream.socket) > 0
+}
+
 // overstays comes before a batch, and reports that all commands get MOVED. That is the last resort, since a write that
 // is on its way back to the client can be passed by a new one. A lone read's MOVED renews the map with no such risk.
 func (c *conn) overstays() bool {
@@ -80,7 +91,7 @@ func (c *conn) overstays() bool {
 	if o.late || d == nil || !o.due.Load() {
 		return o.late
 	}
-	inPipeline := c.queuing || c.stream.cursor() != c.lastCall.pieceEnd
+	inPipeline := c.queuing || c.stream.cursor() != c.lastCall.pieceEnd || o.amid
 	if inPipeline || clock.Now().Sub(max(d.at, c.referredAt)) < referralTime {
 		return false
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/server/slots"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -53,6 +54,41 @@ func TestAStoppingOwnerHandsBackTheWritesOfAClientThatNeverReads(t *testing.T) {
 		t.Errorf("%s changes a slot of %s", got[0], owner.ID)
 	}
 	p.connect(t).play("GET " + key + " => 'start'")
+}
+
+func TestAStoppingOwnerHandsBackNoPartOfAPipeline(t *testing.T) {
+	t.Parallel()
+	const command = "SET a 12345678\r\n" // A whole number of them fills a read.
+	u, input := newUnserved(t, Options{}), strings.Repeat(command, minReadBytes/len(command)+1)
+	u.send(input)
+	eventually(t, "the input has come", func() bool { return link.Prompt(u.socket) == len(input) })
+	node := u.accept()
+	node.logOut()
+	node.serveBatch()
+	node.referredAt = clock.Now().Add(-referralTime)
+	node.sendOff.due.Store(true)
+	u.server.departure.Store(&departure{at: node.referredAt})
+	if node.overstays() {
+		t.Fatal("the rest of the pipeline would get MOVED")
+	}
+	node.nextBatch()
+	node.runBatch()
+	u.send(command)
+	eventually(t, "more has come before the replies", func() bool { return link.Prompt(u.socket) > 0 })
+	if node.finishBatch(); node.overstays() {
+		t.Fatal("what the client's kernel held would get MOVED")
+	}
+	node.nextBatch()
+	node.runBatch()
+	u.send(command)
+	eventually(t, "yet more has come", func() bool { return link.Prompt(u.socket) > 0 })
+	node.sendOff.batchEnd -= crowdedReadBytes
+	if node.finishBatch(); node.overstays() {
+		t.Fatal("what follows a large read would get MOVED")
+	}
+	if node.serveBatch(); !node.overstays() {
+		t.Error("the next pipeline would run")
+	}
 }
 
 func TestAStoppingOwnerNamesItsSuccessor(t *testing.T) {
