@@ -198,13 +198,13 @@ func (f *fakeCluster) read(req *wire.Request, out *wire.Response) {
 }
 
 func (f *fakeCluster) scan(page shard.Range) (rows []shard.Row) {
-	keys, onward := slices.Sorted(maps.Keys(f.rows)), 1
+	keys, onward, prefix := slices.Sorted(maps.Keys(f.rows)), 1, string(page.Prefix)
 	if page.Reverse {
 		slices.Reverse(keys)
 		onward = -1
 	}
 	for _, key := range keys {
-		if strings.HasPrefix(key, string(page.Prefix)) && len(rows) < page.Limit &&
+		if strings.HasPrefix(key, prefix) && len(rows) < page.Limit &&
 			(len(page.From) == 0 || strings.Compare(key, string(page.From)) == onward) {
 			rows = append(rows, shard.Row{Key: []byte(key), Value: f.rows[key].Value, Version: f.rows[key].Version})
 		}
