@@ -17,7 +17,8 @@ func newImportCommand() *cobra.Command {
 		Use:   "import [FILE]",
 		Short: "Store rows from JSON Lines, or copy a Redis or Valkey",
 		Long: `Store the rows in a file, or from standard input. The last line for a key wins. A
-bad line stops the import, with every line before it stored and none after it.` + linesHelp + fromHelp,
+bad line stops the import, with every line before it stored and none after it.
+With --from-line and a pipe, one that continues a key of another type fails it only at the end.` + linesHelp + fromHelp,
 		Args: cobra.ArbitraryArgs, // recognizeImport counts them.
 	}
 	first := cmd.Flags().Int64("from-line", 1, "the `line` to start at, to go on with an earlier run")

@@ -92,3 +92,20 @@ func TestALineThatIsHeldBackFailsUnlessItsKeyIsReplaced(t *testing.T) {
 		want["later"] = cell{value: "v"} // Nobody can look ahead in a pipe.
 	}
 }
+
+func TestALineIsHeldBackWhereverItsRoundBegins(t *testing.T) {
+	const text = `{"key":"k","value":"1"}
+{"key":"k","type":"set","continues":true,"members":[{"name":"a"}]}
+{"key":"k","value":"2"}
+`
+	var r round
+	_, err := readLines(strings.NewReader(text), 1, func(row item, line Line) error {
+		r.rows, r.lines = append(r.rows, row), append(r.lines, line)
+		return nil
+	})
+	must(t, err)
+	kept, err := r.merge(nil, false, holdbackFor(t.Context(), strings.NewReader(text), false))
+	if err != nil || kept.Through != 3 || len(r.rows) != 1 || string(r.rows[0].Value) != "2" {
+		t.Errorf("one round of all three lines leaves %+v, through line %d: %v", r.rows, kept.Through, err)
+	}
+}

@@ -39,7 +39,7 @@ func (r *round) merge(stored keyTypes, distinct bool, held *holdback) (kept Load
 			had, exists = r.rows[i].Type, true
 		}
 		switch misfits := row.continues && exists && row.Type != had; {
-		case held.takes(row, r.lines[n], misfits && !repeated):
+		case held.takes(row, r.lines[n], misfits):
 		case misfits:
 			return kept, continuesAnotherType(r.lines[n], row.Key)
 		case !repeated:

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"net/url"
 	"strconv"
 	"strings"
@@ -28,7 +29,7 @@ type Server struct {
 // ParseURL takes redis://[[user]:password@]host[:port][/database], or the same with rediss for TLS. Its errors quote nothing, for the password's sake.
 func ParseURL(text string) (s Server, _ rdb.Database, _ error) {
 	u, err := url.Parse(text)
-	if err != nil || u.Scheme != "redis" && u.Scheme != "rediss" || u.Hostname() == "" || u.RawQuery != "" || u.Fragment != "" {
+	if err != nil || u.Scheme != "redis" && u.Scheme != "rediss" || !isHost(u.Hostname()) || u.RawQuery != "" || u.Fragment != "" {
 		return s, 0, errors.New("the URL must be redis://[USER:PASSWORD@]HOST[:PORT][/DATABASE], or start with rediss for TLS; escape a password's special characters with %")
 	}
 	database, err := strconv.ParseUint(cmp.Or(strings.Trim(u.Path, "/"), "0"), 10, 32)
@@ -44,6 +45,12 @@ func ParseURL(text string) (s Server, _ rdb.Database, _ error) {
 		s.TLS = &tls.Config{MinVersion: tls.VersionTLS12, ServerName: u.Hostname()}
 	}
 	return s, rdb.Database(database), nil
+}
+
+// isHost refuses what a password makes of a host if the @ between them is missing.
+func isHost(name string) bool {
+	_, err := netip.ParseAddr(name)
+	return err == nil || name != "" && !strings.Contains(name, ":")
 }
 
 // conn is a connection to a Server. A Redis library would not hand over its bytes after PSYNC.

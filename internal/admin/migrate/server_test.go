@@ -32,3 +32,11 @@ func TestASnapshotsMarkMayComeInPieces(t *testing.T) {
 		}
 	}
 }
+
+func TestAPasswordThatLacksItsAtSignIsNotTakenForAHost(t *testing.T) {
+	for text, valid := range map[string]bool{"redis://user:secret127.0.0.1:6379": false, "redis://:secrethost:6379": false, "redis://[::1]:6379": true} {
+		if s, _, err := ParseURL(text); (err == nil) != valid {
+			t.Errorf("%s gives the address %q and the error %v", text, s.Addr, err)
+		}
+	}
+}
