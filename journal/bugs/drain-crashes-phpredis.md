@@ -30,3 +30,6 @@ A second master without slots [breaks the scan of a tag](spares-break-a-tag-scan
 
 **Tests.** `TestANamelessClientIsReferredOnlyToTheNodeThatItAsked`, `TestPhpredisOutlivesAnOwnerThatItsMapLacks`, `TestANodeThatIsCutOffSendsOnlyPHPToAnOwnerInPlaceOfTheHeir` and `TestARefugeIsInEveryMapThatHasASecondOwner`.
 `TestPhpredisOutlivesACutWhoseHeirItsMapLacks` is expected to fail.
+
+**With just two owners.** The tester of [the fix for dead refuges](refuge-is-a-dead-node.md) found two more cases, which that fix caused, each in two runs of two. If the other owner is dead, the client is sent to its stand-in and crashes, where it used to throw.
+The same happens if that owner has restarted, and no cluster client has used this node since, because only their requests cause probes. Probing a silent owner until it answers is left to try. The fix stays, since the crash that it ended needed no such small cluster.
