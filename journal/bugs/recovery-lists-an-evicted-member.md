@@ -18,4 +18,4 @@ Status: fixed.
 
 **Cost.** The writes that are under way when a member is dropped wait for one more round trip, and the members' fsync. Each such swap takes a position.
 
-**Tests.** `TestARecoveryListsNoMemberThatAForgottenSwapEvicted` and `TestS10AWriteThatWaitedForAnEvictionLeavesThatEpochOnEveryMember`. Three other stories had such a write confirmed with no word to the new member. They now require that it waits, and still that the recovery keeps it.
+**Tests.** `TestAMemberThatAForgottenSwapEvictedLacksNoConfirmedWrite` and `TestS10AWriteThatWaitedForAnEvictionLeavesThatEpochOnEveryMember`. Three other stories had such a write confirmed with no word to the new member. They now require that it waits, and still that the recovery keeps it.

@@ -48,25 +48,36 @@ func TestS10ANewMemberThatSavedItsEpochStopsARestoredStore(t *testing.T) {
 	`)
 }
 
-// The joiner never hears that it was listed, so only its log shows that.
-func TestS10ARecoveryHeedsAJoinersLongerLog(t *testing.T) {
-	tell(t, `
+// rollbackPastAJoin has f1 take the place of c after a fault, while a write waits. The joiner never hears that it was
+// listed. It hears nothing at all if muted, and the write then stays pending. The other members and the store go back.
+func rollbackPastAJoin(fault string, muted bool) string {
+	mute, answer := "", "confirmed"
+	if muted {
+		mute, answer = "mute * f1", "pending"
+	}
+	return `
 		cluster nodes=4
 		backup a b
 		store parks
 		cut-store f1
 		drop * f1 Announce
-		crash c
+		` + fault + ` c
 		within 3s parked=yes
 		put k=new                => pending
-		mute * f1
+		` + mute + `
 		store up
 		advance 50ms
-		answer k=new             => pending
+		answer k=new             => ` + answer + `
 		crash a b f1
 		rollback-silently a b
 		restart-store 1
 		mend
+	`
+}
+
+// Only the joiner's log shows that it was listed.
+func TestS10ARecoveryHeedsAJoinersLongerLog(t *testing.T) {
+	tell(t, rollbackPastAJoin("crash", true)+`
 		start *
 		within 10s writable=yes generation=0
 		get primary k 0s         => new
@@ -77,23 +88,7 @@ func TestS10ARecoveryHeedsAJoinersLongerLog(t *testing.T) {
 func TestS10AnEvictedMemberFetchesAJoinersLongerLog(t *testing.T) {
 	for _, fault := range []string{"kill", "isolate"} {
 		t.Run(fault, func(t *testing.T) {
-			tell(t, `
-				cluster nodes=4
-				backup a b
-				store parks
-				cut-store f1
-				drop * f1 Announce
-				`+fault+` c
-				within 3s parked=yes
-				put k=new                => pending
-				mute * f1
-				store up
-				advance 50ms
-				answer k=new             => pending
-				crash a b f1
-				rollback-silently a b
-				restart-store 1
-				mend
+			tell(t, rollbackPastAJoin(fault, true)+`
 				mute-store a b
 				start *
 				within 10s writable=yes generation=0
@@ -105,23 +100,8 @@ func TestS10AnEvictedMemberFetchesAJoinersLongerLog(t *testing.T) {
 
 // No disk shows the forgotten epoch, and the evicted member cannot reach the store to fetch the write and recover first.
 // It is listed again, so the write must not have committed.
-func TestARecoveryListsNoMemberThatAForgottenSwapEvicted(t *testing.T) {
-	tell(t, `
-		cluster nodes=4
-		backup a b
-		store parks
-		cut-store f1
-		drop * f1 Announce
-		kill c
-		within 3s parked=yes
-		put k=new                => pending
-		mute * f1
-		store up
-		advance 50ms
-		crash a b f1
-		rollback-silently a b
-		restart-store 1
-		mend
+func TestAMemberThatAForgottenSwapEvictedLacksNoConfirmedWrite(t *testing.T) {
+	tell(t, rollbackPastAJoin("kill", true)+`
 		cut-store c
 		start *
 		within 10s writable=yes
@@ -130,22 +110,7 @@ func TestARecoveryListsNoMemberThatAForgottenSwapEvicted(t *testing.T) {
 
 // The write is confirmed once f1 has an entry of the new epoch, which then exposes the store.
 func TestS10AWriteThatWaitedForAnEvictionLeavesThatEpochOnEveryMember(t *testing.T) {
-	tell(t, `
-		cluster nodes=4
-		backup a b
-		store parks
-		cut-store f1
-		drop * f1 Announce
-		kill c
-		within 3s parked=yes
-		put k=new                => pending
-		store up
-		advance 50ms
-		answer k=new             => confirmed
-		crash a b f1
-		rollback-silently a b
-		restart-store 1
-		mend
+	tell(t, rollbackPastAJoin("kill", false)+`
 		start *
 		during 10s a,b,c.serving=no
 		log f1                   => k=new

@@ -6,24 +6,28 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 )
 
+// The primary dies with two writes that it has not confirmed.
+const primaryDiesInTwoWrites = `
+	put other=v a            => pending
+	put k=kept a             => pending
+	crash a
+	within 3s primary=b writable=yes
+`
+
+// Every other disk is lost once its successor has shown version 3, and the old primary is promoted.
+const onlyTheOldPrimaryIsLeft = `
+	version b k              => 3
+	wipe b c f1 f2
+	mend
+	start *
+	advance 3s
+	rescue                   => promoted
+	within 5s writable=yes
+	get a k 0s               => kept
+`
+
 func TestAKeptWriteNeverHasTheVersionOfALostOne(t *testing.T) {
-	const setUp = `
-		cluster
-		isolate a
-		put other=v a            => pending
-		put k=kept a             => pending
-		crash a
-		within 3s primary=b writable=yes
-		put k=lost               => confirmed
-		version b k              => 3
-		wipe b c f1 f2
-		mend
-		start *
-		advance 3s
-		rescue                   => promoted
-		within 5s writable=yes
-		get a k 0s               => kept
-	`
+	const setUp = "cluster \n isolate a" + primaryDiesInTwoWrites + "put k=lost => confirmed" + onlyTheOldPrimaryIsLeft
 	bug := knownbug.Always(t, "kept-write-has-a-lost-ones-version", `the result is "3"`)
 	tell(t, setUp)
 	playSeeds(bug, setUp+"version a k => !3")
@@ -31,22 +35,5 @@ func TestAKeptWriteNeverHasTheVersionOfALostOne(t *testing.T) {
 
 // To a, this is the same run. Here its successor has kept the write, and a client has read its version.
 func TestAKeptWriteThatWasConfirmedKeepsItsVersion(t *testing.T) {
-	tell(t, `
-		cluster
-		cut-store a
-		mute * a
-		put other=v a            => pending
-		put k=kept a             => pending
-		crash a
-		within 3s primary=b writable=yes
-		version b k              => 3
-		wipe b c f1 f2
-		mend
-		start *
-		advance 3s
-		rescue                   => promoted
-		within 5s writable=yes
-		get a k 0s               => kept
-		version a k              => 3
-	`)
+	tell(t, "cluster \n cut-store a \n mute * a"+primaryDiesInTwoWrites+onlyTheOldPrimaryIsLeft+"version a k => 3")
 }

@@ -75,33 +75,33 @@ func (s *store) nameWitnesses(config shard.Config, nodes []shard.NodeID) {
 
 // ReadWitnesses implements replica.Witness.
 func (p *process) ReadWitnesses(id shard.ID, epoch shard.Epoch) {
-	c, s, n := p.cluster, &p.cluster.store, p.node
-	if s.down || n.storeCut {
-		return
-	}
-	floor := n.disk.floor
-	p.request(&p.lists, id, s.trip(n), func() {
-		if !s.serves(floor) || n.storeDeaf || s.chance(s.lostReplies) {
-			return
-		}
+	p.readStore(&p.lists, id, func(s *store) func() {
 		held := s.held(id).Epoch
 		stored := shard.Witnesses{Epoch: held, Nodes: s.witnesses[id][held]}
-		c.after(s.trip(n), func() { p.input(func() { p.core.WitnessesAre(id, epoch, stored) }) })
+		return func() { p.core.WitnessesAre(id, epoch, stored) }
 	})
 }
 
 // Confirm implements replica.Witness.
 func (p *process) Confirm(id shard.ID, awayAt shard.Instant) {
+	p.readStore(&p.absences, id, func(s *store) func() {
+		held := replica.Held{Config: s.held(id), AwayAt: awayAt, InQuestion: s.inQuestion != 0, Vouches: s.vouchers}
+		return func() { p.core.StoreHolds(held) }
+	})
+}
+
+// readStore calls read when a request reaches the store, and what that returns when the reply is back. Either can be lost.
+func (p *process) readStore(line *worker, id shard.ID, read func(*store) (reply func())) {
 	c, s, n := p.cluster, &p.cluster.store, p.node
 	if s.down || n.storeCut {
 		return
 	}
 	floor := n.disk.floor
-	p.request(&p.absences, id, s.trip(n), func() {
+	p.request(line, id, s.trip(n), func() {
 		if !s.serves(floor) || n.storeDeaf || s.chance(s.lostReplies) {
 			return
 		}
-		held := replica.Held{Config: s.held(id), AwayAt: awayAt, InQuestion: s.inQuestion != 0, Vouches: s.vouchers}
-		c.after(s.trip(n), func() { p.input(func() { p.core.StoreHolds(held) }) })
+		reply := read(s)
+		c.after(s.trip(n), func() { p.input(reply) })
 	})
 }

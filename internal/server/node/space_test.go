@@ -27,22 +27,31 @@ func awaitDisk(t *testing.T, what string, done func() bool) {
 	}
 }
 
+// statusOfAFollower finds a node that is no member of the first shard. It also returns a function that asks which
+// problems status has with that node.
+func statusOfAFollower(t *testing.T, cluster *devcluster.Cluster) (*devcluster.Node, func() []survey.Problem) {
+	t.Helper()
+	router, err := route.Dial(t.Context(), cluster.Addrs(), route.Options{})
+	noError(t, err)
+	t.Cleanup(func() { router.Close() })
+	nodes := router.Layout().Holders(0)
+	config := survey.Ask(t.Context(), router, nodes).Config(0)
+	follower := nodes[slices.IndexFunc(nodes, func(id shard.NodeID) bool { _, member := config.Listed(id); return !member })]
+	return cluster.Node(follower), func() []survey.Problem {
+		all := survey.Ask(t.Context(), router, nodes).Problems()
+		return slices.DeleteFunc(all, func(p survey.Problem) bool { return !slices.Contains(p.Nodes, follower) })
+	}
+}
+
 func TestStatusTellsOfADiskThatHasStalled(t *testing.T) {
 	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, Memory: 32 << 20, Faults: true})
 	client, err := cascade.Dial(t.Context(), cluster.Addr(), cascade.Options{})
 	noError(t, err)
 	defer client.Close()
-	router, err := route.Dial(t.Context(), cluster.Addrs(), route.Options{})
-	noError(t, err)
-	defer router.Close()
-	nodes := router.Layout().Holders(0)
-	config := survey.Ask(t.Context(), router, nodes).Config(0)
-	follower := cluster.Node(nodes[slices.IndexFunc(nodes, func(id shard.NodeID) bool { _, member := config.Listed(id); return !member })])
+	follower, problems := statusOfAFollower(t, cluster)
 	says := func(words string) bool {
-		return slices.ContainsFunc(survey.Ask(t.Context(), router, nodes).Problems(), func(p survey.Problem) bool {
-			return strings.Contains(p.What, words) && slices.Contains(p.Nodes, follower.ID)
-		})
+		return slices.ContainsFunc(problems(), func(p survey.Problem) bool { return strings.Contains(p.What, words) })
 	}
 	stalled := func() bool { return says("far behind") }
 	overdue := func() bool { return says("not finished a sync") }
