@@ -1,5 +1,7 @@
 # A read of collections in several shards got no reply, or a wrong one
 
+Status: fixed.
+
 **Seen.** `TestCollections` hung on `SINTER a b c d`. No release had the bug.
 
 **Cause.** The Redis port spreads any read of keys in several shards, as for `MGET`. That dropped the query, and the first key's value was then sent as if it were a reply.

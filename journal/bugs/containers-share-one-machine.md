@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** Once level 4 is needed, the nodes of one machine are always one host. A group that is wholly on one machine at the upgrade [holds that level back](../containers-and-hosts.md#clusters-that-already-run-on-too-few-machines). A group on two machines now shows to the planner as short of a host, so it is mended where the cluster has more.
 
-**Cost.** Writes stop while all of a group is on one machine. Virtual machines on one physical host still cannot be told apart, and need `--host`.
+**Cost.** [Writes stop](one-machine-takes-no-writes.md) while all of a group is on one machine. Virtual machines on one physical host still cannot be told apart, and need `--host`.
 
 **Test.** `TestContainersThatComeToShareAMachineAreOneHost` and `TestGroupsOnTwoOfFourMachinesAreFormedAnew` in `internal/placement`, `TestAGroupOnOneMachineHoldsBackTheLevelThatWouldStopIt` in `internal/cluster/control`, and `TestContainersOnOneMachineAreOneHost` in `cmd/cascade`.

@@ -1,6 +1,6 @@
 # Two hosts served no reads if their primary died with a write under way
 
-Status: fixed, for the reads that those writes cannot change.
+Status: fixed, for the reads that those writes cannot change. [The rest is open](two-hosts-take-no-writes.md).
 
 **Found by** the fix for [showing an unconfirmed write](read-shows-write-on-two-disks.md), as its price.
 

@@ -1,5 +1,7 @@
 # An operator's commands waited behind the crowd
 
+Status: fixed.
+
 **What happened.** After a power loss in which two members stayed down, fifty clients waited in the lines of the other nodes. `cascade locate` failed
 with "the node is starting or recovering, and asks clients to wait". An independent test of the line found it, before any release had it.
 

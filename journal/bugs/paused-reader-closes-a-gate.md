@@ -1,5 +1,7 @@
 # A paused follower made its clients shed reads
 
+Status: fixed, for a cause that is inferred.
+
 In [the second run on separate machines](../rig-runs.md), a machine with two followers paused for 8 s, and 185 reads in its region failed with `OVERLOADED`.
 The reason was that of the client's own gate: "the shard answers more slowly than it is asked". No node was overloaded.
 

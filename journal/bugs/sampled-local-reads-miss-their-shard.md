@@ -1,5 +1,7 @@
 # A sampled recording aimed LOCAL reads at nodes without the shard
 
+Status: fixed.
+
 A recording of 3,000 nodes with `--sample 8` failed `enough`, because no LOCAL scan through the Go client succeeded. The recorder drew
 the node from the holders of all eight shards, and a node without the shard rightly answers NOCOPY.
 

@@ -7,4 +7,4 @@ Starting a third node ends the wait, and so does removing nodes until three host
 
 The two cannot tell hosts that are destroyed from hosts that are slow to return. Going on keeps the 10 s in the first case, and gives up the third disk for nothing in the second.
 
-`TestP5HoldsWhenOnlyTwoOfFiveHostsAreLeft` is expected to fail. `TestTwoHostsOfFourTakeWritesOnlyOnceADeadNodeIsRemoved` checks the operator's way on real processes.
+`TestP5HoldsWhenOnlyTwoOfFiveHostsAreLeft` is expected to fail on the writes, and `TestTwoHostsServeEveryKey` on those reads. `TestTwoHostsOfFourTakeWritesOnlyOnceADeadNodeIsRemoved` checks the operator's way on real processes.

@@ -1,6 +1,6 @@
 # The old binary was refused while `status` said that the level was held back
 
-Status: fixed.
+Status: fixed, but for [a failure during the rise](half-risen-level-closes-the-way-back.md).
 
 The tester of upgrades killed a node after its upgrade, and then upgraded the last one. `status` showed the old level, but a node that went back to the old binary exited.
 

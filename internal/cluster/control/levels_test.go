@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -85,6 +86,25 @@ func TestTheLevelIsUsedOnlyOnceEveryFolderRefusesAnOlderProgram(t *testing.T) {
 	}
 	if trusted, err := m.trusted(); !trusted {
 		t.Errorf("the member no longer trusts its folder: %v", err)
+	}
+}
+
+// The nodes never save the level, as if they had died just as the rise began.
+func TestTheWayBackIsOpenUntilTheLevelHasRisen(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Always(t, "half-risen-level-closes-the-way-back", "the old level stays in use")
+	_, c := foundWithAnOldNode(t)
+	awaitLevels(t, c, shard.Levels{}, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
+	registerAs(t, c, 0, shard.NewestLevel, shard.Levels{})
+	var l *placement.Layout
+	eventually(t, func() (err error) {
+		if l, err = c.Layout(t.Context()); err == nil && l.Needs != shard.NewestLevel {
+			return errors.New("the rise has not begun")
+		}
+		return err
+	})
+	if l.Level < l.Needs {
+		bug.Error("older programs are refused, and the old level stays in use")
 	}
 }
 

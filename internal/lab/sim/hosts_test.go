@@ -54,6 +54,20 @@ func TestS12AMemberThatComesToShareAHostIsReplaced(t *testing.T) {
 	}
 }
 
+func TestAGroupThatComesToShareOneMachineTakesWrites(t *testing.T) {
+	tellOfBug(t, "one-machine-takes-no-writes", `
+		cluster nodes=3
+		rehost b a
+		rehost c a
+		advance 1s
+	`, `within 10s writable=yes`, `
+		put k=v                   => !confirmed
+		rename-host b second
+		rename-host c third
+		within 10s writable=yes size=3
+	`)
+}
+
 func TestS12OneHostConfirmsNothing(t *testing.T) {
 	tell(t, `
 		cluster nodes=3

@@ -47,6 +47,14 @@ func TestTwoHostsServeTheKeysThatAnInheritedWriteLeavesAlone(t *testing.T) {
 	`)
 }
 
+func TestTwoHostsServeEveryKey(t *testing.T) {
+	tellOfBug(t, "two-hosts-take-no-writes", inheritedOnTwoDisks, "advance 10s \n expect b.refuses=none", `
+		start f1
+		within 10s size=3 writable=yes
+		get primary k 0s      => v
+	`)
+}
+
 func TestBothOfTwoHostsServeTheKeysThatAnInheritedWriteLeavesAlone(t *testing.T) {
 	tell(t, inheritedOnTwoDisks+`
 		get c other 0s        => old

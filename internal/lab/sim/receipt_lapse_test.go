@@ -1,17 +1,44 @@
 package sim
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-func TestAQuietShardDropsReceiptsThatHoldDataAndNoSooner(t *testing.T) {
-	c, id := restingStory(t)
-	primary := c.byID["a"].process.core.Config(id).Primary().Node
+// shardWithAReply increments a key of a resting shard.
+func shardWithAReply(t *testing.T) (c *cluster, id shard.ID, primary shard.NodeID) {
+	c, id = restingStory(t)
+	primary = c.byID["a"].process.core.Config(id).Primary().Node
 	c.attempt(c.newWrite(id, shard.Op{Kind: shard.OpIncrement, Key: []byte("k"), Number: 4711}), c.byID[primary], localDelay, func(syncset.Result) {})
+	return c, id, primary
+}
+
+func TestAReplyLeavesWithinTheShortestTimeForErasure(t *testing.T) {
+	bug := knownbug.Always(t, "short-erasure-keeps-replies", "still have the increment's reply")
+	c, id, primary := shardWithAReply(t)
+	c.advance(time.Second)
+	state := func() *image { return c.byID[primary].disk.states[id] }
+	reply := state().receipt
+	kept := func() bool {
+		return slices.ContainsFunc(state().receipts(), func(r shard.Receipt) bool { return bytes.Equal(r.Outcome, reply.Outcome) })
+	}
+	c.writeOnce(id, primary, shard.Op{Value: []byte("new")})
+	if c.advance(10 * time.Second); kept() {
+		bug.Error("the copies still have the increment's reply, 10 s after its value was overwritten")
+	}
+	if c.advance(6 * time.Minute); kept() {
+		t.Error("the reply outlasts six minutes")
+	}
+}
+
+func TestAQuietShardDropsReceiptsThatHoldDataAndNoSooner(t *testing.T) {
+	c, id, primary := shardWithAReply(t)
 	holders := func() (count int) {
 		for _, n := range c.nodes {
 			count += len(n.disk.states[id].receipts())
