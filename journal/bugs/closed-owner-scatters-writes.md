@@ -9,7 +9,7 @@ With ten `INCR`s of each key every 3 s and no reads, 25 of 180 keys had them out
 
 A client that neither reads nor ever waits for a reply is also hit in a planned stop. Its new writes pass those that are on their way back with `MOVED`. At about 5,000 writes a second, 509 and 1,006 of some 133,000 were out of place in 8 restarts, against about 1,800 in 15 before the fix.
 
-The sending away has a cost of its own, which has no marked test. It answers writes with `MOVED`, where the manual promises that only for a lone read. With `enableAutoPipelining` [a few commands](../changes-of-owner.md#a-planned-stop) then fail, and so can [a pipeline that never pauses](send-off-splits-a-pipeline.md). None of them has run.
+The sending away has a cost of its own, which has no marked test. It answers writes with `MOVED`, where the manual promises that only for a lone read. With `enableAutoPipelining`, ioredis also [refuses a few commands](../changes-of-owner.md#a-planned-stop) whose keys have come to have different owners, and [pipelines that never pause](send-off-splits-a-pipeline.md) can fail. None of those has run.
 
 **Why no node can order them.** ioredis renews its map only on its timer, or when a command fails. An idle connection has no command to fail, and a reply that nobody asked for only raises an error in the library.
 The next writes then reach different nodes, with nothing that shows their order or their sender. `MOVED` would not restore it, since those nodes' replies race too.
