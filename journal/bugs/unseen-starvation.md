@@ -6,7 +6,7 @@ This is what is left of [a wider bug](two-starved-members.md). A primary hands o
 which would follow the shards. So it waits 40 s, and the plan later returns its shards.
 
 **What is fixed.** Linux leaves the time that a hypervisor takes out of a running thread's waits. A node now also reads its machine's stolen time, divides it by the time that the machine ran, and uses the higher of the two figures.
-It takes the lower of the last two seconds, so one pause does not count. It goes by all processors and by the wall clock's seconds, so the nodes of one virtual machine agree, and a slow host makes none of them look fuller than another.
+It takes the lower of the last two seconds, so one pause does not count, and [neither does an idle machine](idle-machine-passes-for-starved.md). It goes by all processors and by the wall clock's seconds, so the nodes of one virtual machine agree, and a slow host makes none of them look fuller than another.
 Adding the two figures would be closer to the truth, but could turn a small difference between such nodes into a handover.
 
 A machine cannot make its host steal. So six real nodes were tried, with the primary stopped for 85 ms of every 100, and with a made-up `/proc/stat` that showed 85% stolen. Each row is one run of 15 s.
