@@ -11,3 +11,13 @@ const (
 	Bulk                // Catch-up.
 	Lanes               // The number of lanes.
 )
+
+// Knock tries a Live lane.
+type Knock struct{}
+
+func (*Knock) walk(*codec) {}
+
+// KnockHeard answers a Knock, on the Control lane.
+type KnockHeard struct{}
+
+func (*KnockHeard) walk(*codec) {}

@@ -34,6 +34,7 @@ var constructors = []func() slab{
 	// Any version, from shard.Level4 on:
 	blank[FullDeposition], blank[Contended], blank[FullClaim],
 	blank[Standstill], blank[Silence],
+	blank[Knock], blank[KnockHeard],
 }
 
 const (

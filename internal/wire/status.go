@@ -46,6 +46,8 @@ type NodeStatus struct {
 	Expiring time.Time `json:"certificate_expiring,omitzero"`
 	// Slow says that a client has waited for LongWait, now or within the last LongWaitShown.
 	Slow bool `json:"slow,omitempty"`
+	// Held says that its pings are answered, while nothing that it sends on a Live lane arrives.
+	Held bool `json:"held,omitempty"`
 }
 
 // Rebuilding reports that a rebuild of the control store has yet to give some copy a config.

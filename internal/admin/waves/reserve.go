@@ -22,7 +22,7 @@ func (p *planner) checkReserve(wave []string) error {
 		}
 		switch {
 		case len(hosts) < shard.FullSet && p.Layout.NeedsThreeDisks(id):
-			return fmt.Errorf("shard %d needs three disks, and has no fourth host that serves it from a sound disk; start, mend or add one", id)
+			return fmt.Errorf("shard %d needs three disks, and has no fourth host that serves it with a sound disk and links; start, mend or add one", id)
 		case len(regions) <= 1 && p.Layout.NeedsTwoRegions(id):
 			return fmt.Errorf("shard %d needs two regions, and the next wave would leave it sound copies in only one; "+
 				`start, mend or add a host in another, or see "cascade one-region --help"`, id)
@@ -33,5 +33,5 @@ func (p *planner) checkReserve(wave []string) error {
 
 // stores reports that a node could confirm a shard's writes as a member.
 func (p *planner) stores(node shard.NodeID, id shard.ID) bool {
-	return p.serves(node, id) && p.Status[node].Disk.Sound()
+	return p.serves(node, id) && p.Status[node].Disk.Sound() && !p.Status[node].Held
 }

@@ -235,6 +235,15 @@ func TestADiskThatIsFullOrBehindIsNoReserve(t *testing.T) {
 	}
 }
 
+func TestAFollowerWhoseLanesAreHeldIsNoReserve(t *testing.T) {
+	f := newFleet(t, 4, 1, 1, 1, 1)
+	s, follower := f.survey(), f.Recruits(0, f.members[0])[0]
+	s.Status[follower].Held = true
+	restarted := &Rollout{Boots: map[shard.NodeID]shard.BootID{follower: s.Status[follower].Boot + 1}}
+	_, err := restarted.Advance(s)
+	wantObstacle(t, err, "needs three disks")
+}
+
 func TestAnotherFileIsNotTakenForARollout(t *testing.T) {
 	for _, text := range []string{"notes", `{"cluster":"ours"}`, `{"cluster":"other","boots":{}}`} {
 		path := filepath.Join(t.TempDir(), "file")

@@ -31,6 +31,7 @@ func TestAStatusAPulseAndTheNodeItselfShowTheSameProblem(t *testing.T) {
 		"tie":         {func(s *wire.NodeStatus) { s.ClockTie = "hears only two hosts' clocks" }, NeedsAttention},
 		"stalled":     {func(s *wire.NodeStatus) { s.Disk.Stalled = time.Minute }, DiskStalled},
 		"damage":      {func(s *wire.NodeStatus) { s.Counts.Alarms = 1 }, DamagedCopy},
+		"held":        {func(s *wire.NodeStatus) { s.Held = true }, NeedsAttention},
 		"certificate": {func(s *wire.NodeStatus) { s.Expiring = time.Now() }, CertificateExpiring},
 		"refusing":    {func(s *wire.NodeStatus) { s.Copies[0].Refusing = "a disk is full" }, ShardsUnwritable},
 	} {

@@ -124,6 +124,10 @@ func (s *Survey) examineProcess(f *findings, node shard.NodeID, addr string) {
 		f.add(finding{Warning, NeedsAttention, "too little free disk for its copies, or for those that the planner would give it",
 			"Free or add space, or drain the node. The planner then goes on by itself."}, node)
 	}
+	if status != nil && status.Held {
+		f.add(finding{Warning, NeedsAttention, "can send pings, but no entries or acknowledgements, so it cannot replace a member",
+			"Check the firewall, any proxy, and the limits on its outgoing connections to other nodes. Stop no other node of its group meanwhile."}, node)
+	}
 	if status != nil && status.Slow {
 		f.add(finding{Warning, NeedsAttention, fmt.Sprintf("clients have lately waited over %v for answers", wire.LongWait),
 			`SLOWLOG GET and CLIENT LIST on the node name the Redis clients. Look for long pipelines and slow readers, for a hot key in "cascade top", and at the node's processors and disk.`}, node)

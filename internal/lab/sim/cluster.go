@@ -33,6 +33,7 @@ type cluster struct {
 	machines    []*machine // None if work takes no time.
 	oldReceipts int        // Each shard has so many from before the run.
 
+	triesLanes       bool          // Nodes find out what status says of their lanes.
 	keepsNotes       bool          // Every loss of power counts as a kill, as far as the notes of S9 go.
 	mended           bool          // The faults have ended.
 	careless         bool          // The operator says that a frozen primary has stopped.

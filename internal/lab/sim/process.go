@@ -106,6 +106,9 @@ func (p *process) wakeAt(at moment) {
 func (p *process) step() {
 	p.core.Begin(p.now(), p.node.wall())
 	p.core.SetContention(p.node.contention)
+	if p.node.cluster.triesLanes {
+		p.core.TryLanes()
+	}
 	inbox := p.inbox.take()
 	p.loseProcessor()
 	for _, call := range inbox {

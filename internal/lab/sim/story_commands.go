@@ -144,6 +144,7 @@ var commands = map[string]func(s *story, args []string){
 	"rewind-store":     (*story).rewindStore,
 	"reset-store":      (*story).resetStore,
 	"keep-notes":       func(s *story, _ []string) { s.keepsNotes = true },
+	"try-lanes":        func(s *story, _ []string) { s.triesLanes = true },
 	"remove":           func(s *story, args []string) { s.remove(s.named(args[0])) },
 	"count-probes":     func(s *story, _ []string) { s.network.counting = true },
 	"mark":             func(s *story, _ []string) { s.mark() },

@@ -176,6 +176,8 @@ func (s *story) nodeFact(n *node, name string) string {
 		return n.status(0).Problem
 	case "caught-up": // A rebuild of the store may trust its disk.
 		return yesNo(n.process.core.Proven(), "yes", "no")
+	case "held":
+		return yesNo(n.process.core.Held(), "yes", "no")
 	case "roster": // As its disk has it.
 		return nameList(n.disk.intents[0].Roster.Nodes)
 	case "serving":

@@ -175,6 +175,10 @@ func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
 		from.OnContended(m)
 	case *wire.Silence:
 		from.OnSilence(m)
+	case *wire.Knock:
+		from.OnKnock()
+	case *wire.KnockHeard:
+		c.host.Peers.OnKnockHeard()
 	case *wire.Padding:
 		from.OnPadding(m)
 	case *wire.TimeOfDay:

@@ -61,6 +61,11 @@ func (c *Core) servingAge(id shard.ID) time.Duration {
 	return shard.MaxAge
 }
 
+func (c *Core) stale(u *unit) bool {
+	proven := u.copy.Proven()
+	return proven == 0 || c.host.Now.Sub(proven) > c.servingAge(u.copy.ID)
+}
+
 // Copies describes every copy, in the order in which the node took them up.
 func (c *Core) Copies() []wire.CopyStatus {
 	copies := make([]wire.CopyStatus, len(c.units))
@@ -85,8 +90,7 @@ func (c *Core) describeCopy(u *unit, status *wire.CopyStatus) {
 		Outdated: u.copy.Highest() > u.copy.Config().Epoch, Unsynced: c.unsynced(u), Tainted: u.copy.Tainted(), Past: c.past(u),
 	}
 	if proven := u.copy.Proven(); proven != 0 {
-		status.Age = c.host.Now.Sub(proven)
-		status.Serving = status.Age <= c.servingAge(u.copy.ID)
+		status.Age, status.Serving = c.host.Now.Sub(proven), !c.stale(u)
 	}
 	status.Refusing = u.set.Refusing()
 	u.set.Describe(status)
@@ -95,3 +99,14 @@ func (c *Core) describeCopy(u *unit, status *wire.CopyStatus) {
 
 // Busy reports that this node is short of processor time.
 func (c *Core) Busy() bool { return c.host.Peers.Busy() }
+
+// TryLanes keeps Held current, if it is called more often than once a second. A node with a stale copy
+// passes for no healthy one as it is, and may be in a recovery that has no time for another connection.
+func (c *Core) TryLanes() {
+	if c.Held() || !slices.ContainsFunc(c.units, c.stale) {
+		c.host.Peers.Knock()
+	}
+}
+
+// Held reports that the node can send pings, but neither entries nor acknowledgements.
+func (c *Core) Held() bool { return c.host.Peers.Held() }

@@ -63,6 +63,7 @@ type Table struct {
 	unsent     []*Peer
 	late       lateness // This node's own.
 	stall      stall
+	knocking   knocking
 	promptPing shard.Instant   // When the newest ping was sent that any peer answered on time.
 	load       time.Duration   // See JudgeLoad.
 	proof      wire.DatedProof // Built here, since one on the stack would escape to the heap.

@@ -44,6 +44,11 @@ const (
 	leastHurryGap = time.Millisecond
 )
 
+// For knock.go.
+const (
+	knockEvery = time.Second
+)
+
 // For lateness.go.
 const (
 	// A delay is remembered until none of its size has followed for calmAfter.

@@ -38,7 +38,7 @@ func (n *node) diskNeeds() volume.Needs {
 	return needs
 }
 
-// watchDisk keeps the log, the protocol and the operator informed of the disk. The same step tells of the processors.
+// watchDisk keeps the log, the protocol and the operator informed of the disk. The same step tells of the processors, and tries the lanes.
 func (n *node) watchDisk(ctx context.Context) {
 	var keptUpAt shard.Instant
 	n.volume.Watch(ctx, n.diskNeeds, func(disk wire.DiskStatus) {
@@ -55,6 +55,7 @@ func (n *node) watchDisk(ctx context.Context) {
 		n.engine.step(func(c *core.Core) {
 			c.SetDisk(disk)
 			c.SetContention(wire.Contention(threads.Contention()))
+			c.TryLanes()
 		})
 		if disk.Space != was.Space || (disk.Stalled > 0) != (was.Stalled > 0) {
 			n.logDisk(disk)
