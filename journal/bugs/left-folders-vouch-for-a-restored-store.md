@@ -1,18 +1,24 @@
-# Followers that return to their old folders vouch for a restored store
+# Followers that returned to their old folders vouched for a restored store
 
-Status: open.
+Status: fixed on one machine. [A return from other machines](followers-return-from-other-machines.md) is still open.
 
 **Found by** the tester of the fix for [rebuilding members](rebuilding-member-blocks-failover.md), on real processes.
 
-**How it shows.** In a group of five, the control store is saved, and both followers then run from folders at other paths. Two members die, and the third seats the followers and confirms a write.
-It dies too, the store is restored, and the followers return to their first folders. The two old members start, and go on without the write.
+**How it showed.** In a group of five, the control store is saved, and both followers then run from folders at other paths. Two members die, and the third seats the followers and confirms a write.
+It dies too, the store is restored, and the followers return to their first folders. The two old members started, and went on without the write.
 
-**Cause,** by reading. Only the store's record of a node's last boot shows that it has run from another folder, and that has gone back. The first folder's note still proves that the folder has lost nothing.
+**Cause.** Only the store's record of a node's last boot showed that it had run from another folder, and that had gone back. The first folder's note still proved that the folder had lost nothing.
+That fix made it wider, since folders that were half rebuilt then counted too.
 
-That fix made it wider. Before it, the first folders had to be intact. Now ones that are half rebuilt lose the write too, in three runs of three, where the shard used to wait.
+**Fix.** A node that starts voids the proof in the notes of its other folders on that machine. A return to one of them counts as a reboot, so the old members wait for the silent one.
+No file has a new field, and a voided note still exposes a log that has gone back. The tester's script lost the write with intact and with half-rebuilt folders before the fix, and the shards waited in both runs after it.
 
-**What was tried.** A half-rebuilt folder's proof from an earlier boot was counted only for a member. Two stories of ordinary restarts then stopped their shard, and intact folders are beyond that rule, so it was not kept.
+| Other option | Why not |
+|---|---|
+| Count a half-rebuilt folder's earlier proof only for a member | Built. Two stories of ordinary restarts then stopped their shard, and intact folders are beyond that rule. |
+| One note for each cluster and node, or remove the others | The first folder's noted mark would be lost, so a restore of that folder would go unnoticed. |
 
-**Left to try.** A part of the note could be kept by cluster and node, so that a run from another folder on the same machine voids it. That would leave a move to another machine and back.
+**Cost.** A node that is started once from a wrong folder, or from a copy of its own, cannot recover a shard alone at its next start from the right one. That was already so if both had one path.
 
-**Test.** `TestFollowersThatReturnToOldFoldersDoNotVouchForARestoredStore` takes those steps and is marked as expected to fail. It did not show the loss in its one run, so it does not yet guard a fix.
+**Tests.** `TestANoteProvesNothingAcrossAGap` fails without the fix, and the first half of `TestFollowersThatReturnFromOtherMachinesVouchForARestoredStore` shows that the shard then waits.
+They replace a test of real processes that never showed the loss, because it dialled the restarted nodes before they listened.

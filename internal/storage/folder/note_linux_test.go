@@ -89,6 +89,28 @@ func TestANoteExposesASnapshotThatIsOlderThanItself(t *testing.T) {
 	}
 }
 
+func TestTheNoteOfAFolderThatWasLeftStillExposesALogThatWentBack(t *testing.T) {
+	dir := ownNotePlace(t)
+	runUntil(t, dir, 0, 100)
+	runUntil(t, dir+"-other", 0, 0)
+	if f, _ := startNoted(t, dir, 99); !errors.Is(f.Distrusted(), ErrWentBack) {
+		t.Errorf("distrusted: %v", f.Distrusted())
+	}
+}
+
+func TestANoteOutlastsTheRunsOfOtherNodesAndClusters(t *testing.T) {
+	dir := ownNotePlace(t)
+	first := runUntil(t, dir, 0, 100)
+	for cluster, node := range map[shard.ClusterID]shard.NodeID{"c1": "another", "another": "n1"} {
+		f, err := Open(dir+string(node), vfs.Default, node)
+		must(t, err)
+		must(t, errors.Join(f.Bind(cluster), errors.Join(f.OpenNote(0, present)), f.Close()))
+	}
+	if f, _ := startNoted(t, dir, 100); !f.Whole(first) {
+		t.Error("the note no longer vouches for the boot")
+	}
+}
+
 func TestANoteProvesNothingAcrossAGap(t *testing.T) {
 	for name, gap := range map[string]func(t *testing.T, dir string){
 		"a loss of power": func(t *testing.T, dir string) { must(t, ForgetNote(dir)) },
@@ -97,6 +119,7 @@ func TestANoteProvesNothingAcrossAGap(t *testing.T) {
 			boot(t, f)
 			must(t, f.Close())
 		},
+		"a run from another folder": func(t *testing.T, dir string) { runUntil(t, dir+"-other", 0, 0) },
 		"a copy of the note": func(t *testing.T, _ string) {
 			path := notes(t)[0]
 			text, err := os.ReadFile(path)
@@ -205,7 +228,7 @@ func TestAnUnsafePlaceGetsNoNote(t *testing.T) {
 
 func TestNotesArePrivateAndEndWithTheirFolders(t *testing.T) {
 	dir := ownNotePlace(t)
-	stopped := runUntil(t, dir+"-stopped", 0, 100)
+	runUntil(t, dir+"-stopped", 0, 100)
 	runUntil(t, dir+"-removed", 0, 100)
 	startNoted(t, dir+"-running", 0)
 	must(t, errors.Join(os.RemoveAll(dir+"-removed"), os.Rename(dir+"-running", dir+"-moved")))
@@ -221,7 +244,7 @@ func TestNotesArePrivateAndEndWithTheirFolders(t *testing.T) {
 			t.Errorf("%s: %v, %v", path, info, err)
 		}
 	}
-	if f, _ := startNoted(t, dir+"-stopped", 100); !f.Whole(stopped) {
+	if f, _ := startNoted(t, dir+"-stopped", 99); !errors.Is(f.Distrusted(), ErrWentBack) {
 		t.Error("a stopped node has lost its note")
 	}
 }

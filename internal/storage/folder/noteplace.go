@@ -52,7 +52,7 @@ func openNotePlace() (*os.Root, error) {
 	return os.OpenRoot(path)
 }
 
-// claimNote opens and locks the folder's note, and removes those that are of no more use.
+// claimNote opens and locks the folder's note, voids those of the node's other folders, and removes those that are of no more use.
 // The head vouches for nothing if the note is new.
 func (f *Folder) claimNote() (*os.File, noteHead, error) {
 	own, err := File{Path: f.dir}.identify(f.fs)
@@ -68,7 +68,10 @@ func (f *Folder) claimNote() (*os.File, noteHead, error) {
 		return nil, noteHead{}, err
 	}
 	defer place.Close()
-	name := fmt.Sprintf("%016x%s", xxh3.Hash(fmt.Appendln(nil, f.Cluster(), f.label.Node, own.lasting)), noteSuffix)
+	if err := f.voidOtherNotes(place, own.lasting); err != nil {
+		return nil, noteHead{}, err
+	}
+	name := f.noteName(own.lasting)
 	file, err := lockNote(place, name, os.O_CREATE)
 	if err != nil {
 		return nil, noteHead{}, err
@@ -89,6 +92,24 @@ func (f *Folder) claimNote() (*os.File, noteHead, error) {
 		return nil, noteHead{}, errors.Join(err, file.Close())
 	}
 	return file, head, nil
+}
+
+// noteName names the note that this node keeps for a folder.
+func (f *Folder) noteName(folder identity) string {
+	return fmt.Sprintf("%016x%s", xxh3.Hash(fmt.Appendln(nil, f.Cluster(), f.label.Node, folder)), noteSuffix)
+}
+
+// voidOtherNotes ends the proof of the node's other folders, which will lack what this run witnesses.
+// The control store's record of the run may go back (S10). Their notes still expose a log that has.
+func (f *Folder) voidOtherNotes(place *os.Root, own identity) error {
+	left := func(name string, head noteHead, _ string) bool {
+		return head.Folder != own && name == f.noteName(head.Folder)
+	}
+	return changeIdleNotes(place, left, func(name string, file *os.File) error {
+		head, _ := readNote(place, name)
+		head.First = 0
+		return (&note{file: file, noteHead: head}).save()
+	})
 }
 
 // lockNote fails while a node runs with that note.
@@ -112,20 +133,27 @@ func readNote(place *os.Root, name string) (head noteHead, path string) {
 	return head, string(text[noteHeadBytes:])
 }
 
-// removeNotes removes the unwanted notes of the nodes that do not run.
-func removeNotes(place *os.Root, unwanted func(head noteHead, path string) bool) error {
+// changeIdleNotes changes the chosen notes of the nodes that do not run, each under its lock.
+func changeIdleNotes(place *os.Root, chosen func(name string, head noteHead, path string) bool, change func(name string, file *os.File) error) error {
 	entries, err := os.ReadDir(place.Name())
 	for _, entry := range entries {
 		name := entry.Name()
 		// One with no folder yet is just being made.
-		if head, path := readNote(place, name); !strings.HasSuffix(name, noteSuffix) || head.Folder == 0 || !unwanted(head, path) {
+		if head, path := readNote(place, name); !strings.HasSuffix(name, noteSuffix) || head.Folder == 0 || !chosen(name, head, path) {
 			continue
 		}
 		if file, busy := lockNote(place, name, 0); busy == nil {
-			err = errors.Join(err, place.Remove(name), file.Close())
+			err = errors.Join(err, change(name, file), file.Close())
 		}
 	}
 	return err
+}
+
+// removeNotes removes the unwanted notes of the nodes that do not run.
+func removeNotes(place *os.Root, unwanted func(head noteHead, path string) bool) error {
+	return changeIdleNotes(place,
+		func(_ string, head noteHead, path string) bool { return unwanted(head, path) },
+		func(name string, _ *os.File) error { return place.Remove(name) })
 }
 
 // ForgetNote does to the note of a stopped node's folder what a loss of power does.
