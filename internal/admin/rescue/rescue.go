@@ -79,7 +79,7 @@ func Run(ctx context.Context, o Options) (Outcome, error) {
 		return outcome, errors.Join(err, unsafe)
 	}
 	var unvouched error
-	if waiting := r.unvouched(ctx); waiting && o.Confirmed {
+	if waiting := r.unvouched(survey.All(ctx, r.router)); waiting && o.Confirmed {
 		if err := r.waiveVouching(ctx); err != nil {
 			return outcome, err
 		}
@@ -101,8 +101,10 @@ func Run(ctx context.Context, o Options) (Outcome, error) {
 }
 
 // unvouched reports that a swap, on a node of the shards in question, waits for nodes which may be gone (S10).
-func (r *rescuer) unvouched(ctx context.Context) bool {
-	answers := survey.All(ctx, r.router)
+func (r *rescuer) unvouched(answers *survey.Survey) bool {
+	if !r.restart.InQuestion() { // A rebuild ends every such wait, and the nodes still report theirs for a moment.
+		return false
+	}
 	for node, status := range answers.Status {
 		holds := func(id shard.ID) bool { return answers.Copy(node, id) != nil }
 		if status.Store.Trouble == control.ErrUnvouched.Error() && (len(r.Shards) == 0 || slices.ContainsFunc(r.Shards, holds)) {
