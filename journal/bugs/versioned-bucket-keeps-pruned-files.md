@@ -11,6 +11,6 @@ Status: fixed.
 **Fix.** After each pruning the archiver lists the versions up to the oldest file that it needs, and deletes those of the files that a marker hides. The markers go last, so no file comes back.
 That also finds what earlier runs and releases have left, which naming the version in each delete would not.
 
-**Cost.** Two short listings for each pruning. Versioning no longer undoes a `--retain` that was too short, unless the bucket's owner forbids the deletion of versions or locks them. The archiver then says so once, and goes on.
+**Cost.** Two listings for each pruning. Versioning no longer undoes a `--retain` that was too short, unless the bucket's owner forbids the deletion of versions or locks them. The archiver then says so once, and goes on.
 
 **Tests.** `TestPruningFreesABucketWithVersioning`, `TestOnlyTheVersionsOfEarlierRemovedFilesAreDropped`, and `TestS3` with SeaweedFS.

@@ -31,7 +31,7 @@ func (b *bucket) removedVersions(ctx context.Context, dir, before string) ([]min
 			return nil, v.Err
 		}
 		if v.Key >= b.keysIn(dir)+before {
-			break
+			continue // The markers may be listed after all the data.
 		}
 		if v.IsDeleteMarker {
 			markers, hidden[v.Key] = append(markers, v), hidden[v.Key] || v.IsLatest

@@ -34,19 +34,20 @@ func (s *Server) remove(key, version string) {
 	}
 }
 
+// listVersions puts the markers after all the data, as S3's schema allows. Amazon keeps both in one order of keys.
 func (s *Server) listVersions(prefix string) Answer {
 	versions := maps.Collect(maps.All(s.removed))
 	for key := range s.files {
 		versions[key] = []string{dataVersion}
 	}
 	kinds := map[string]string{dataVersion: "Version", markerVersion: "DeleteMarker"}
-	var entries strings.Builder
+	entries := map[string]string{}
 	for _, key := range slices.Sorted(maps.Keys(versions)) {
 		for i, id := range versions[key] {
 			if strings.HasPrefix(key, prefix) {
-				fmt.Fprintf(&entries, "<%s><Key>%s</Key><VersionId>%s</VersionId><IsLatest>%t</IsLatest></%[1]s>", kinds[id], key, id, i == 0)
+				entries[id] += fmt.Sprintf("<%s><Key>%s</Key><VersionId>%s</VersionId><IsLatest>%t</IsLatest></%[1]s>", kinds[id], key, id, i == 0)
 			}
 		}
 	}
-	return document("ListVersionsResult", entries.String())
+	return document("ListVersionsResult", entries[dataVersion]+entries[markerVersion])
 }
