@@ -50,6 +50,13 @@ func TestOnlyRepairsInARowCount(t *testing.T) {
 	}
 }
 
+// Damage that a start has not found yet must count against its repair, and that of another day must not.
+func TestARepairHoldsAfterMoreThanAMomentAndWithinAnHour(t *testing.T) {
+	if repairHolds <= time.Second || repairHolds > time.Hour {
+		t.Errorf("a repair holds after %v", repairHolds)
+	}
+}
+
 func awaitReady(ctx context.Context, url string) {
 	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, url+"/readyz", nil)
 	for ready := false; !ready && clock.Sleep(ctx, 10*time.Millisecond) == nil; {
