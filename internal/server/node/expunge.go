@@ -30,6 +30,14 @@ func (n *node) purgePoll() time.Duration { return min(n.purgePeriod()/10, maxPur
 // maxUnpurged is the greatest age of the deleted rows in files that are sent whole.
 func (n *node) maxUnpurged() time.Duration { return n.purgePeriod() * 3 / 2 }
 
+// maxSnapshotAge ends a snapshot for another node. The log that it holds stays for a period more.
+func (n *node) maxSnapshotAge() time.Duration { return n.purgePeriod() * 3 / 2 }
+
+// dateBefore returns the date of an entry that surely has an age, in milliseconds.
+func (n *node) dateBefore(age time.Duration) int64 {
+	return int64(n.engine.time.span().Earliest) - age.Milliseconds()
+}
+
 // hurries reports that a snapshot must drop its pace, so as to finish before its donor has to erase what it holds.
 func (n *node) hurries(began time.Time) bool { return time.Since(began) > n.purgePeriod()/2 }
 
@@ -121,7 +129,7 @@ func (n *node) admitPast(e shard.Entry) bool {
 // lastOutdated returns the last of some entries that is older than Options.EraseWithin, or zero. A log can
 // hold such entries after a stop, on a full disk, or if they came late.
 func (n *node) lastOutdated(entries []shard.Entry) (last shard.Position) {
-	limit := int64(n.engine.time.span().Earliest) - n.eraseWithin().Milliseconds()
+	limit := n.dateBefore(n.eraseWithin())
 	for _, e := range entries {
 		if date := int64(e.Date()); date >= limit {
 			break

@@ -56,9 +56,9 @@ func newSnapshots(ctx context.Context, n *node) *snapshots {
 		measures:   measures{dueAt: map[shard.ID]shard.Instant{}},
 		moves:      transfer.NewThrottle(n.paceOf(n.ID)),
 		donor: transfer.NewDonor(transfer.Options{
-			Store: n.state, Log: n.log, Hold: n.log.Hold, Budget: budget, Allow: allow, Purged: n.purged, Keeps: n.keepsFiles,
-			// The log that a snapshot holds stays for a period more. Shipped files may be a period and a half old already.
-			MaxAge: n.purgePeriod() * 3 / 2, MaxShipmentAge: n.purgePeriod(), Renews: true,
+			Store: n.state, Log: n.log, Hold: n.holdRecent, Budget: budget, Allow: allow, Purged: n.purged, Keeps: n.keepsFiles,
+			// Shipped files may be a period and a half old already.
+			MaxAge: n.maxSnapshotAge(), MaxShipmentAge: n.purgePeriod(), Renews: true,
 		}),
 		backups: transfer.NewDonor(transfer.Options{Store: n.state, Budget: budget, Allow: allow, Purged: n.purged, Keeps: n.keepsFiles, MaxAge: 2 * n.purgePeriod()}),
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/core"
@@ -44,6 +45,19 @@ func (n *node) oldestEntry(seal replica.Mark) (oldest time.Time) {
 		}
 	}
 	return oldest
+}
+
+// holdRecent is for transfer.Options. A turn of the log keeps the held entries for a period more, so holds that
+// follow each other could keep one past its time. Thus none covers an entry that is older than any snapshot may be.
+func (n *node) holdRecent(id shard.ID, after shard.Position, ttl time.Duration) {
+	extent, limit := n.log.Extent(id), n.dateBefore(n.maxSnapshotAge())
+	after = max(after, extent.Base.Position)
+	old := sort.Search(int(max(extent.Last.Position, after)-after), func(i int) bool {
+		at := after + 1 + shard.Position(i)
+		entries, _ := n.log.Read(id, at, at, 1) // Whoever needs an entry meets its error too.
+		return len(entries) == 0 || entries[0].Date() == 0 || int64(entries[0].Date()) >= limit
+	})
+	n.log.Hold(id, after+shard.Position(old), ttl)
 }
 
 // oldestProof returns when every copy that has data was last known to be current, or zero if one has not been in this boot.

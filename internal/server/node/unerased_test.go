@@ -82,3 +82,21 @@ func TestAnOldEntryCountsOnlyAgainstItsOwnStretchOfTheLog(t *testing.T) {
 		t.Errorf("the newest stretch has no entry, and the record is %+v", after)
 	}
 }
+
+// Each new copy holds its donor's whole log for a moment, and a turn of the log copies the held entries forward.
+func TestNewCopiesInARowKeepNoEntryPastItsTime(t *testing.T) {
+	n, now := nodeWithAnEntry(t), time.Now()
+	for _, age := range []time.Duration{150 * time.Minute, 100 * time.Minute, 80 * time.Minute, time.Minute} {
+		entries := []shard.Entry{shard.Draft{Epoch: 1, Date: shard.WallTime(now.Add(-age).UnixMilli())}.After(n.log.Extent(0).Last)}
+		n.log.Append(0, entries)
+		n.log.Commit(0, entries[0].Position)
+		succeed(t, n.state.Apply(0, entries))
+	}
+	succeed(t, n.state.Flush())
+	n.holdRecent(0, 0, time.Hour)
+	sealed, err := n.log.Seal(t.Context())
+	succeed(t, err)
+	if succeed(t, n.log.Forget(t.Context(), sealed)); n.log.Extent(0).Base.Position != 3 {
+		t.Errorf("the log starts after %d; the entries up to 3 are past half of the setting, and the others are held", n.log.Extent(0).Base.Position)
+	}
+}
