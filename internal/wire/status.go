@@ -125,6 +125,12 @@ type CopyStatus struct {
 // Restoring is the Refusing of a shard that a restore has locked.
 const Restoring = "a restore has not finished, so reads and writes are refused"
 
+// TooSlow is the Problem of a copy whose snapshot its donor has ended, so as to erase in time what was deleted meanwhile.
+const TooSlow = "it needs a snapshot, which takes longer than its donor's --erase-within allows; raise that, or use a faster link"
+
+// TooSlow reports that a copy, which may be nil, has that Problem.
+func (c *CopyStatus) TooSlow() bool { return c != nil && c.Problem == TooSlow }
+
 // StandsStill ends the Problem of a primary that is not Serving, and yet answers some reads (S12).
 const StandsStill = "; meanwhile it serves the keys that its unconfirmed writes leave alone"
 

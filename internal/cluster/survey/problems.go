@@ -210,7 +210,8 @@ func (s *Survey) examineSyncSet(f *findings, id shard.ID, spread bool) {
 
 func (s *Survey) examineCopy(f *findings, node shard.NodeID, id shard.ID, severity Severity) {
 	switch c := s.Copy(node, id); {
-	case s.Status[node] == nil || s.Layout.Newcomers[node]: // Progress shows a newcomer.
+	case s.Status[node] == nil:
+	case s.Layout.Newcomers[node] && !c.TooSlow(): // Progress shows a newcomer that needs only time.
 	case c == nil:
 		f.add(finding{Warning, NeedsAttention, "a planned copy has not started", "The node takes it up when it hears the new placement from the control store."}, node, id)
 	case c.Problem != "":
@@ -234,6 +235,11 @@ func (s *Survey) examineCopies(f *findings, id shard.ID) {
 		c := s.Copy(node, id)
 		serving = serving || c != nil && (c.Serving || strings.HasSuffix(c.Problem, wire.StandsStill))
 		s.examineCopy(f, node, id, severity)
+	}
+	for _, node := range s.Layout.Guests(id) {
+		if s.Copy(node, id).TooSlow() {
+			s.examineCopy(f, node, id, severity)
+		}
 	}
 	if !serving {
 		f.add(finding{Outage, ShardsUnwritable, "no copy serves reads", "Reads resume as soon as the shard takes writes."}, "", id)

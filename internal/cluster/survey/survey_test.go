@@ -63,6 +63,24 @@ func TestStatusLeadsWithTheWorstProblem(t *testing.T) {
 	}
 }
 
+func TestStatusSaysWhyANewCopyWillNeverBeFinished(t *testing.T) {
+	newcomer := func(l *placement.Layout) { l.Newcomers = map[shard.NodeID]bool{"n4": true} }
+	guest := func(l *placement.Layout) {
+		l.Groups = []placement.Group{{Nodes: l.Groups[0].Nodes[:4]}, {Nodes: l.Groups[0].Nodes[4:]}}
+		l.Homes[0].Move = placement.Move{Stage: placement.Copying, Other: 1}
+	}
+	for problem, want := range map[string]string{"it is catching up": "Healthy", wire.TooSlow: "WARNING: shard 0 on node n4: " + wire.TooSlow} {
+		for _, arrive := range []func(*placement.Layout){newcomer, guest} {
+			s := surveyOf(func(c copies) { c["n4"].Serving, c["n4"].Problem = false, problem })
+			arrive(s.Layout)
+			var out strings.Builder
+			if s.Summarise().Print(&out); !strings.HasPrefix(out.String(), want) {
+				t.Errorf("got:\n%swant it to start with %q", &out, want)
+			}
+		}
+	}
+}
+
 func TestStatusKnowsThatAStandstillServesReads(t *testing.T) {
 	for ending, want := range map[string]bool{"": true, wire.StandsStill: false} {
 		problems := fmt.Sprint(surveyOf(func(all copies) {

@@ -108,7 +108,7 @@ func (m *misfits) explain(copies []wire.CopyStatus) {
 		if last, failed := m.byShard[copies[i].Config.Shard]; failed && !copies[i].Serving {
 			copies[i].Problem = fmt.Sprintf("it needs a snapshot, which did not fit in the %d MiB free beside its old copy; if this lasts, add room, or empty the node's folder", last.free>>20)
 		} else if m.tooSlow[copies[i].Config.Shard] && !copies[i].Serving {
-			copies[i].Problem = "it needs a snapshot, which takes longer than its donor's --erase-within allows; raise that, or use a faster link"
+			copies[i].Problem = wire.TooSlow
 		}
 	}
 }

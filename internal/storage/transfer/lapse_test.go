@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
 )
@@ -65,6 +66,11 @@ func filesHold(dir string, value []byte) bool {
 	})
 }
 
+func deleteFirstKey(t *testing.T, store *state.Store) {
+	point, now := store.Applied(testShard)
+	check(t, store.Apply(testShard, []shard.Entry{shard.Draft{Epoch: 2, Time: now, Effects: []shard.Effect{{Kind: shard.Delete, Key: key(0)}}}.After(point)}))
+}
+
 func TestASlowCopyKeepsNoDeletedRowAtEitherEnd(t *testing.T) {
 	fromDir, toDir := t.TempDir(), t.TempDir()
 	from := fill(t, open(t, vfs.Default, fromDir), testRows, testValue)
@@ -72,8 +78,7 @@ func TestASlowCopyKeepsNoDeletedRowAtEitherEnd(t *testing.T) {
 	check(t, err)
 	deleted := bytes.Clone(row.Value[:32])
 	err = fetchPastMaxAge(t, from, open(t, vfs.Default, toDir), func() {
-		point, now := from.Applied(testShard)
-		check(t, from.Apply(testShard, []shard.Entry{shard.Draft{Epoch: 2, Time: now, Effects: []shard.Effect{{Kind: shard.Delete, Key: key(0)}}}.After(point)}))
+		deleteFirstKey(t, from)
 		if check(t, from.Expunge(t.Context())); !filesHold(fromDir, deleted) {
 			t.Error("the search does not find what the snapshot keeps")
 		}
@@ -89,6 +94,18 @@ func TestAQuietShardIsCopiedHoweverLongThatTakes(t *testing.T) {
 	from, to := storeWith(t, testRows), storeWith(t, 0)
 	if check(t, fetchPastMaxAge(t, from, to, func() {}, func() {})); contents(t, to) != contents(t, from) {
 		t.Error("the copy differs")
+	}
+}
+
+func TestAWrittenShardIsCopiedHoweverLongThatTakes(t *testing.T) {
+	bug := knownbug.Always(t, "written-shard-too-slow-to-copy", "--erase-within allows no more")
+	from, to := storeWith(t, testRows), storeWith(t, 0)
+	if err := fetchPastMaxAge(t, from, to, func() { deleteFirstKey(t, from) }, func() {}); err != nil {
+		bug.Error(err)
+	}
+	_, err := Fetch(t.Context(), serve(t, NewDonor(Options{Store: from, MaxAge: time.Hour})), to.BeginInstall, testShard, 0, nil, nil)
+	if check(t, err); contents(t, to) != contents(t, from) {
+		t.Error("with time enough, the copy differs")
 	}
 }
 
