@@ -20,7 +20,7 @@ Status: open for a node that is cut off, if the client's map has no usual owner 
 
 **A node that is cut off** must send its clients away. It named the shard's heir, and phpredis crashed if that owned no other shard.
 Naming another owner for every nameless client would make an old ioredis change nodes twice within milliseconds, so that [its writes could swap](silent-owner-reorders-writes.md). But ioredis and go-redis spell commands in small letters, and phpredis never does.
-So a nameless RESP2 client that has used only capitals is now sent to another machine's node that owns some shard while all are up. A node that comes back counts that one among its stand-ins.
+So a nameless RESP2 client that [spells in capitals](raw-command-makes-phpredis-pass-for-ioredis.md) is now sent to another machine's node that owns some shard while all are up. A node that comes back counts that one among its stand-ins.
 
 With three shards on six machines, each owner in turn lost all packets to the others, beside two PHP programs. All six died before, and none now. Each had one exception, and no wrong value.
 The price is that such a client stays with that node, which need not hold the shard.
@@ -30,6 +30,3 @@ A second master without slots [breaks the scan of a tag](spares-break-a-tag-scan
 
 **Tests.** `TestANamelessClientIsReferredOnlyToTheNodeThatItAsked`, `TestPhpredisOutlivesAnOwnerThatItsMapLacks`, `TestANodeThatIsCutOffSendsOnlyPHPToAnOwnerInPlaceOfTheHeir` and `TestARefugeIsInEveryMapThatHasASecondOwner`.
 `TestPhpredisOutlivesACutWhoseHeirItsMapLacks` is expected to fail.
-
-**With just two owners.** The tester of [the fix for dead refuges](refuge-is-a-dead-node.md) found two more cases, which that fix caused, each in two runs of two. If the other owner is dead, the client is sent to its stand-in and crashes, where it used to throw.
-The same happens if that owner has restarted, and no cluster client has used this node since, because only their requests cause probes. Probing a silent owner until it answers is left to try. The fix stays, since the crash that it ended needed no such small cluster.

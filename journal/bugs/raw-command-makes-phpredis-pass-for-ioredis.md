@@ -8,6 +8,10 @@ Status: fixed.
 
 **Cause.** Small letters were taken for the library's spelling, but PHP programs spell Cascade's own commands themselves, in `rawCommand`.
 
-**Fix.** Those commands no longer count. A standard command that a program sends that way in small letters still does, since it looks just like one of ioredis.
+**Fix.** Those commands no longer count.
 
-**Test.** `TestANodeThatIsCutOffSendsOnlyPHPToAnOwnerInPlaceOfTheHeir`.
+A standard command that is sent that way still counted, and a later tester showed that with PHP. After one such `set`, phpredis 5.3.7 died at a planned stop of the only shard's owner.
+So the spelling of most of a connection's commands with a key now decides, and that program lives. One command without a key in small letters still settles it, since ioredis begins with one, and its program may then spell the rest.
+A PHP program that sends that, or mostly raw commands in small letters, has the same bytes as ioredis, and stays with [the open bug](drain-crashes-phpredis.md).
+
+**Tests.** `TestANodeThatIsCutOffSendsOnlyPHPToAnOwnerInPlaceOfTheHeir` and `TestARawCommandDoesNotChangeWhoIsSentOff`.

@@ -24,6 +24,7 @@ type conn struct {
 	name        string
 	library     library
 	libraryName string
+	spelling    spelling
 	login       login
 	done        bool // No further command runs, not even one in the window.
 	silent      bool // No further reply is sent.
@@ -31,7 +32,6 @@ type conn struct {
 	// cutOff says that the node was so when a cluster client's batch began, or that the client overstays,
 	// and dismissed that the client has ever been sent away for that.
 	cutOff, dismissed bool
-	lowerCase         bool          // Some command has been inSmallLetters.
 	backAt            shard.Instant // Since when the node could serve a dismissed connection again.
 	referredAt        shard.Instant // When it began, or a read last got MOVED.
 

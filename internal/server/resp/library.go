@@ -1,9 +1,6 @@
 package resp
 
-import (
-	"bytes"
-	"strings"
-)
+import "bytes"
 
 // library is what a client has called itself with CLIENT SETINFO, as far as that matters.
 type library uint8
@@ -38,11 +35,6 @@ func (l library) resendsPipelines() bool { return l != ioredis && l != nodeRedis
 
 // closesAtEOF reports that it closes even an idle connection once it has read to its end. Until then it may be busy.
 func (l library) closesAtEOF() bool { return l == ioredis || l == nodeRedis }
-
-// inSmallLetters reports that a library has spelled a command so. Cascade's own commands are spelled by the program.
-func inSmallLetters(cmd *command, a args) bool {
-	return a[0][0] >= 'a' && !strings.HasPrefix(cmd.name, "cs.")
-}
 
 // findsKeyAt reports that its cluster client routes a command of Cascade's own by the key at a place. Zero is no key.
 func (l library) findsKeyAt(place int) bool {

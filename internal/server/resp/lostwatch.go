@@ -24,7 +24,7 @@ const pastPeriods = shard.WatchID(markLife / markPeriod)
 
 // watcher is what a connection knows of the watches that its client may lose, or may have lost.
 type watcher struct {
-	// program is the name that it had when it named its library. ioredis gives the same on every connection.
+	// program is the name that it had when it showed its library. ioredis gives the same on every connection.
 	program string
 	cleared bool // A command here would have ended any lost watch.
 
@@ -82,9 +82,9 @@ func beginnings(subjects []shard.Subject, id shard.WatchID) (marks []shard.Mark)
 	return marks
 }
 
-// losesWatches is false on the cluster port, which refuses that library's WATCH.
+// losesWatches is false on the cluster port, which refuses that library's WATCH if it gives its name.
 func (c *conn) losesWatches() bool {
-	return c.library == ioredis && c.view.owners == nil && c.login.access >= auth.ReadWrite
+	return c.beginsAsIoredis() && c.view.owners == nil && c.login.access >= auth.ReadWrite
 }
 
 // markPeriod tells the marks of equal transactions apart, since one cannot be renewed while it is remembered.

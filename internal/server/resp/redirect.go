@@ -26,11 +26,11 @@ var (
 // redirect answers a command that belongs elsewhere, and reports whether it did.
 func (c *conn) redirect(cmd *command, a args) bool {
 	owners, first := c.view.owners, cmd.firstKey(a)
-	if c.lowerCase = c.lowerCase || inSmallLetters(cmd, a); owners == nil || first == 0 {
+	if c.noteSpelling(cmd, a); owners == nil || first == 0 {
 		return false
 	}
-	if c.mayBeIoredis() && !c.sendOff.due.Load() {
-		c.sendOff.due.Store(true)
+	if due := c.mayBeIoredis(); due != c.sendOff.due.Load() {
+		c.sendOff.due.Store(due)
 	}
 	slot := slots.SlotOf(a[first])
 	if c.leaving() {
@@ -57,13 +57,6 @@ func (c *conn) redirect(cmd *command, a args) bool {
 	c.moved(slot, owner)
 	return true
 }
-
-// mayBePHP reports that the client could be phpredis, which before 6.3 crashes at a MOVED to a node that its map lacks.
-// Only this node is sure to be in it. Other libraries take a MOVED to here as cause to renew their maps.
-func (c *conn) mayBePHP() bool { return c.library == unnamed && c.out.protocol == resp2 }
-
-// mayBeIoredis covers the versions that give no name. phpredis spells every command in capitals, and they do not.
-func (c *conn) mayBeIoredis() bool { return c.library == ioredis || c.mayBePHP() && c.lowerCase }
 
 // alone reports that the present command is the only one in hand, and part of no transaction.
 func (c *conn) alone() bool { return c.onlyInHand() && !c.queuing && !c.multi.placed }
@@ -98,8 +91,8 @@ func (c *conn) dismiss(slot shard.Slot, write bool) bool {
 // standIn returns where a client goes in place of this node. phpredis spells every command in capitals, and ioredis does
 // not. That one renews its map at once, so any node but the heir would make it move twice, and its writes could swap.
 func (c *conn) standIn(slot shard.Slot) (placement.Node, bool) {
-	if c.mayBePHP() && !c.lowerCase {
-		return c.view.owners.Refuge(slot)
+	if c.mayBePHP() && !c.spelling.small() {
+		return c.view.owners.Refuge(slot, c.card.born)
 	}
 	return c.view.owners.Heir(slot)
 }

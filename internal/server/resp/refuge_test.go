@@ -29,7 +29,7 @@ func TestANodeThatIsCutOffSendsOnlyPHPToAnOwnerInPlaceOfTheHeir(t *testing.T) {
 	owner, _ := cutOff("n0").Heir(slot)
 	owners := cutOff(owner.ID)
 	heir, _ := owners.Heir(slot)
-	refuge, _ := owners.Refuge(slot)
+	refuge, _ := owners.Refuge(slot, clock.Now())
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil || heir == refuge {
 		t.Fatalf("the heir is %s, and the refuge %s: %v", heir.ID, refuge.ID, err)

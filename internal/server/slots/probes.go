@@ -18,6 +18,7 @@ const maxContacts = 4
 type neighbour struct {
 	placement.Node
 	departure atomic.Pointer[departure] // Its last, or nil.
+	awaited   atomic.Bool               // See awaitReturn.
 
 	mu       sync.Mutex
 	up       bool
@@ -68,6 +69,7 @@ func (m *Map) probe(n *neighbour) {
 		n.lostAt, n.heardAt = 0, n.judgedAt
 	} else if n.lostAt == 0 {
 		n.lostAt = n.judgedAt
+		go m.awaitReturn(n)
 	}
 }
 

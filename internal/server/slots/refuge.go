@@ -1,23 +1,26 @@
 package slots
 
 import (
+	"context"
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 // Refuge is Heir for a client that can only be sent to a node of its map. It returns another
 // machine's node that owns some shard while all are up, or the heir if there is none.
-// If that one was down before this node lost touch, it returns an owner of that time.
-func (m *Map) Refuge(slot shard.Slot) (placement.Node, bool) {
+// If that one was down before this node lost touch, it returns an owner of that time,
+// unless the client has connected too early to know of any.
+func (m *Map) Refuge(slot shard.Slot, connected shard.Instant) (placement.Node, bool) {
 	t := m.current()
 	id := t.shardOf(slot)
 	usual := t.refuges[id]
 	if usual == nil {
 		return placement.Node{}, false
 	}
-	survivor := t.survivor(usual)
+	survivor := t.survivor(usual, connected)
 	if survivor == nil {
 		return usual.Node, true
 	}
@@ -28,8 +31,8 @@ func (m *Map) Refuge(slot shard.Slot) (placement.Node, bool) {
 }
 
 // survivor returns another machine's owner that has answered well after a silent node last did, or nil.
-// It prefers a usual owner, since the maps from before the silence have that too.
-func (t *table) survivor(of *neighbour) (standIn *neighbour) {
+// It prefers a usual owner, since the maps from before the silence have that too. Those lack a stand-in.
+func (t *table) survivor(of *neighbour, connected shard.Instant) (standIn *neighbour) {
 	last, silent := of.lastAnswer()
 	if !silent {
 		return nil
@@ -41,11 +44,30 @@ func (t *table) survivor(of *neighbour) (standIn *neighbour) {
 	for _, rank := range t.ranks {
 		if outlived(rank[0]) {
 			return rank[0]
-		} else if standIn == nil && rank[0] == of && outlived(rank[1]) {
+		} else if standIn == nil && rank[0] == of && connected > last && outlived(rank[1]) {
 			standIn = rank[1]
 		}
 	}
 	return standIn
+}
+
+// awaitReturn probes a silent refuge until it answers, whether or not any client asks. Or else a node that is
+// cut off long after that one's restart would take it for dead. A silence renews no verdict, since maps would trust that.
+func (m *Map) awaitReturn(n *neighbour) {
+	if n.awaited.Swap(true) {
+		return
+	}
+	defer n.awaited.Store(false)
+	for clock.Sleep(m.ctx, probeTimeout) == nil && slices.Contains(m.current().refuges, n) {
+		if _, silent := n.lastAnswer(); !silent {
+			return
+		}
+		ctx, cancel := context.WithTimeout(m.ctx, probeTimeout)
+		if m.opts.Probe(ctx, n.ID) == nil {
+			<-m.startProbe(n)
+		}
+		cancel()
+	}
 }
 
 func (n *neighbour) lastAnswer() (at shard.Instant, silentSince bool) {

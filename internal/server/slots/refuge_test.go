@@ -24,7 +24,7 @@ func TestARefugeIsInEveryMapThatHasASecondOwner(t *testing.T) {
 			}
 			for slot := shard.Slot(0); slot < shard.MaxShards; slot += 1000 {
 				heir, exists := m.Heir(slot)
-				refuge, found := m.Refuge(slot)
+				refuge, found := m.Refuge(slot, now())
 				if found != exists || (!exists || len(owners) == 0 || slices.Contains(owners, heir.ID)) != (refuge == heir) {
 					t.Fatalf("with the owners %v, %s has the heir %q and the refuge %q", owners, self, heir.ID, refuge.ID)
 				} else if refuge == heir {
@@ -41,6 +41,47 @@ func TestARefugeIsInEveryMapThatHasASecondOwner(t *testing.T) {
 	}
 }
 
+// inOutage has the first of two owners see that the other is down, and gives a time from before that.
+func inOutage(t *testing.T, test func(w *world, m *Map, other shard.NodeID, before shard.Instant)) {
+	synctest.Test(t, func(t *testing.T) {
+		w, layout := newWorld(t), newLayout()
+		layout.Homes = layout.Homes[:2]
+		w.layout.Store(layout)
+		before, owners := now(), w.maps["n00"].Ranges()
+		m, other := w.maps[owners[0].Owner.ID], owners[1].Owner.ID
+		m.Ranges()
+		w.cutOff.Store(other, true)
+		for range 2 {
+			time.Sleep(2 * verdictLife)
+			m.Ranges()
+		}
+		if standIn, _ := m.Refuge(0, now()); standIn.ID == other {
+			t.Fatal("a new client is sent to the owner that is down")
+		}
+		test(w, m, other, before)
+	})
+}
+
+func TestAClientFromBeforeAnOutageIsSentToNoStandIn(t *testing.T) {
+	inOutage(t, func(_ *world, m *Map, other shard.NodeID, before shard.Instant) {
+		if refuge, _ := m.Refuge(0, before); refuge.ID != other {
+			t.Errorf("it names %s, which the client's map lacks", refuge.ID)
+		}
+	})
+}
+
+func TestARefugeThatHasComeBackUnaskedIsNamed(t *testing.T) {
+	inOutage(t, func(w *world, m *Map, other shard.NodeID, _ shard.Instant) {
+		time.Sleep(time.Minute)
+		w.cutOff.Clear()
+		time.Sleep(2 * verdictLife)
+		w.cutOff.Store(m.opts.Self, true)
+		if refuge, _ := m.Refuge(0, now()); refuge.ID != other {
+			t.Errorf("it names %s, which owns nothing any more", refuge.ID)
+		}
+	})
+}
+
 func TestARefugeThatWasDownBeforeTheCutIsPassedOver(t *testing.T) {
 	passedOver := 0
 	for shards := 2; shards <= 8; shards++ {
@@ -50,7 +91,7 @@ func TestARefugeThatWasDownBeforeTheCutIsPassedOver(t *testing.T) {
 				layout.Homes = layout.Homes[:shards]
 				w.layout.Store(layout)
 				m := w.maps[w.maps["n00"].Ranges()[0].Owner.ID]
-				usual, _ := m.Refuge(0)
+				usual, _ := m.Refuge(0, now())
 				if m.Ranges(); down {
 					w.cutOff.Store(usual.ID, true)
 				}
@@ -61,7 +102,7 @@ func TestARefugeThatWasDownBeforeTheCutIsPassedOver(t *testing.T) {
 					time.Sleep(2 * verdictLife)
 					m.Ranges()
 				}
-				refuge, _ := m.Refuge(0)
+				refuge, _ := m.Refuge(0, now())
 				known := len(others) == 0 || slices.ContainsFunc(others, func(r Range) bool { return r.Owner == refuge })
 				if !known || !down && refuge != usual {
 					t.Errorf("with %d shards, it names %s for %s, which was down: %v", shards, refuge.ID, usual.ID, down)

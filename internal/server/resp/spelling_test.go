@@ -1,0 +1,50 @@
+package resp
+
+import (
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// asOldIoredis is the ready check with which a version that gives no name begins each connection.
+const asOldIoredis = "info => '...'\n"
+
+func TestANamelessIoredisIsCaughtWithoutItsWatch(t *testing.T) {
+	const lost, runs = "-CONFLICT ...WATCH...", "[+OK]"
+	for greeting, want := range map[string]string{
+		asOldIoredis: lost,
+		"client setname other => +OK\n" + asOldIoredis:             runs,
+		"CLIENT SETINFO LIB-NAME go-redis => +OK\n" + asOldIoredis: runs,
+		"set a 1 => +OK\n" + asOldIoredis:                          runs,
+		"info server => '...'\n":                                   runs,
+		"INFO => '...'\n":                                          runs,
+		"ping => +PONG\n":                                          runs,
+	} {
+		for _, gateway := range []bool{false, true} {
+			t.Run(greeting, func(t *testing.T) {
+				t.Parallel()
+				f := newFake()
+				_, here := f.serve(t, Options{Gateway: gateway})
+				_, there := f.serve(t, Options{Gateway: gateway})
+				dial(t, here).play(asOldIoredis + "watch k => +OK")
+				dial(t, there).play(greeting + setInMulti("k") + want)
+			})
+		}
+	}
+}
+
+func TestARawCommandDoesNotChangeWhoIsSentOff(t *testing.T) {
+	t.Parallel()
+	const small, capital = "set a 1 => +OK\n", "SET a 1 => +OK\n"
+	for script, want := range map[string]bool{
+		small + capital:                  false,
+		capital + capital + small:        false,
+		small + small + capital:          true,
+		asOldIoredis + capital + capital: true,
+	} {
+		p := newOwnerPair(t, shard.Level4)
+		if p.dial(t, 0).play(script); p.servers["n0"].hasClientsToSendOff() != want {
+			t.Errorf("it is sent off: %v, after\n%s", !want, script)
+		}
+	}
+}
