@@ -19,6 +19,9 @@ So a count of silent machines cannot decide. If most of the nodes that it tries 
 | All packets between two followers and the rest are dropped | Both stay ready for 50 s | The one with the followers fails after 12 s, and passes 0.8 s after the cut |
 | The three members are paused for 25 s | Both stay ready | Both stay ready |
 
+With two of six nodes running and the control store paused, it failed after about 18 s in each of four runs. A trace showed no starved or wasted round. Its node took over 12 s to find the store gone, and two rounds of 3 s follow.
+That wait is gRPC's shortest keepalive of 10 s and its timeout of 3 s. One round could be saved, but a node that reconnects would then take its gateway out of the load balancer at a single look. The manual now gives the real time.
+
 **Where it must stay ready.** A gateway may keep most machines or the control store, and lose every member. It then gets the same packets as if the members had lost power, and the manual promises that it does not fail for shards that are down.
 
 **Cost.** One small request a second, and one for a node's status every few seconds while most machines are silent and no shard can be read.

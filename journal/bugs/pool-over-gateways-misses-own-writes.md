@@ -13,4 +13,4 @@ No quick default can be right there: the second gateway gets the same bytes whet
 
 **Cost.** Such a gateway's plain reads take a round to the primary, which may be in another region, until the operator gives `--max-age 5s`.
 
-**Test.** `TestAPoolOverGatewaysBeyondLoopbackReadsItsOwnWrites`. `cascade verify --scenario stock-clients --secure` has such a pool too. With the servers of `c8817e44` it missed a write within six rounds, in 3 runs of 3.
+**Test.** `TestAPoolOverGatewaysBeyondLoopbackReadsItsOwnWrites`. `cascade verify --scenario stock-clients --secure` has such a pool too, and `TestTheStockClientsPoolOverGateways` plays that step. With the servers of `c8817e44` it missed a write within six rounds, in 3 runs of 3.
