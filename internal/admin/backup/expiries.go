@@ -8,7 +8,12 @@ import (
 
 // expiries has those of the collections that an import has read, by a hash of their keys. The cluster
 // forgets an expiry with its key, so a line that continues an expired one would make it anew, for good.
-type expiries map[xxh3.Uint128]shard.WallTime
+type expiries map[xxh3.Uint128]expiry
+
+type expiry struct {
+	at shard.WallTime
+	of shard.Type
+}
 
 // carry returns a line with the expiry that the lines before it have given its collection.
 func (e expiries) carry(it item, now shard.WallTime) item {
@@ -17,14 +22,14 @@ func (e expiries) carry(it item, now shard.WallTime) item {
 	}
 	key := xxh3.Hash128(it.Key)
 	switch earlier, known := e[key]; {
-	case !known || !it.continues:
+	case !known || !it.continues || it.Type != earlier.of:
 	case it.ExpiresAt == 0:
-		it.ExpiresAt = earlier
-	case earlier <= now && it.ExpiresAt != earlier: // A new expiry brings no member back.
+		it.ExpiresAt = earlier.at
+	case earlier.at <= now && it.ExpiresAt != earlier.at: // A new expiry brings no member back.
 		it.continues = false
 	}
 	if delete(e, key); it.Type.IsCollection() && it.Due(now+millis(expiryHorizon)) {
-		e[key] = it.ExpiresAt
+		e[key] = expiry{it.ExpiresAt, it.Type}
 	}
 	return it
 }

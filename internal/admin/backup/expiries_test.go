@@ -30,3 +30,24 @@ func TestALineThatContinuesAnExpiredCollectionBringsNothingBack(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExpiredLineLeavesNoType(t *testing.T) {
+	const later = `{"key":"k","type":"set","continues":true,"members":[{"name":"a"}]}`
+	const want = `{"key":"k","type":"set","members":[{"name":"a"}]}` + "\n"
+	c := oneShard(t)
+	for _, expired := range []string{`{"key":"k","value":"v","expires_at_ms":1}`, `{"key":"k","type":"hash","members":[{"name":"f","value":"v"}],"expires_at_ms":1}`} {
+		text := expired + "\n" + later
+		r := roundOf(t, text)
+		if _, err := r.merge(nil, false, new(holdback), 2); err != nil || len(r.rows) != 1 || r.rows[0].continues || r.rows[0].ExpiresAt != 0 {
+			t.Errorf("one round of\n%s\nleaves %+v: %v", text, r.rows, err)
+		}
+		_, err := c.Import(t.Context(), strings.NewReader(expired), 1)
+		must(t, err)
+		_, err = c.Import(t.Context(), strings.NewReader(text), 2)
+		must(t, err)
+		var got strings.Builder
+		if _, err := c.Export(t.Context(), &got); err != nil || got.String() != want {
+			t.Errorf("two rounds of\n%s\nleave (%v):\n%s", text, err, &got)
+		}
+	}
+}

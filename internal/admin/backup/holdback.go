@@ -6,11 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 
 	"github.com/zeebo/xxh3"
-
-	"github.com/cascade-kv/cascade/internal/sys/textfile"
 )
 
 // holdback has the lines that continue a stored key of another type, and that a later line may make void by replacing the key.
@@ -71,13 +68,13 @@ func holdbackFor(ctx context.Context, r io.Reader, again bool) *holdback {
 // lastReplacements returns the last line that replaces each key which a line from first on has continued, by a hash of the key.
 func lastReplacements(ctx context.Context, file io.ReaderAt, first Line) map[xxh3.Uint128]Line {
 	last := map[xxh3.Uint128]Line{}
-	_, _ = readLines(textfile.NewReader(io.NewSectionReader(file, 0, math.MaxInt64)), first, func(row item, line Line) error {
+	lookAhead(file, first, func(row item, line Line) error {
 		if key := xxh3.Hash128(row.Key); row.continues {
 			last[key] = cmp.Or(last[key], line)
 		} else if last[key] != 0 {
 			last[key] = line
 		}
 		return ctx.Err()
-	}) // The import would not get past a bad line either.
+	})
 	return last
 }

@@ -83,13 +83,29 @@ func (c *Cluster) importLines(ctx context.Context, r io.Reader, first Line, agai
 
 // hasCollection looks through a file before any of it is stored. It finds none in a pipe, which cannot be read twice.
 func hasCollection(ctx context.Context, file io.ReaderAt, first Line) (found bool) {
-	_, _ = readLines(textfile.NewReader(io.NewSectionReader(file, 0, math.MaxInt64)), first, func(row item, _ Line) error {
+	lookAhead(file, first, func(row item, _ Line) error {
 		if found = row.Type.IsCollection(); found {
 			return io.EOF
 		}
 		return ctx.Err()
-	}) // The import itself reports a bad line.
+	})
 	return found
+}
+
+// lookAhead visits a file's rows from line first on, up to a bad line. The import itself reports that, and gets no further.
+func lookAhead(file io.ReaderAt, first Line, visit emitter) {
+	_, _ = scanLines(textfile.NewReader(io.NewSectionReader(file, 0, math.MaxInt64)), func(text []byte, line Line) error {
+		if line < first {
+			return nil
+		}
+		row, err := parseLine(text)
+		if err == nil {
+			return visit(row, line)
+		} else if parseHomes(text) != nil {
+			return nil
+		}
+		return err
+	})
 }
 
 func checkImported(row item, takesCollections func() error) error {

@@ -98,14 +98,32 @@ func TestALineIsHeldBackWhereverItsRoundBegins(t *testing.T) {
 {"key":"k","type":"set","continues":true,"members":[{"name":"a"}]}
 {"key":"k","value":"2"}
 `
-	var r round
+	r := roundOf(t, text)
+	kept, err := r.merge(nil, false, holdbackFor(t.Context(), strings.NewReader(text), false), 0)
+	if err != nil || kept.Through != 3 || len(r.rows) != 1 || string(r.rows[0].Value) != "2" {
+		t.Errorf("one round of all three lines leaves %+v, through line %d: %v", r.rows, kept.Through, err)
+	}
+}
+
+func roundOf(t *testing.T, text string) (r round) {
 	_, err := readLines(strings.NewReader(text), 1, func(row item, line Line) error {
 		r.rows, r.lines = append(r.rows, row), append(r.lines, line)
 		return nil
 	})
 	must(t, err)
-	kept, err := r.merge(nil, false, holdbackFor(t.Context(), strings.NewReader(text), false))
-	if err != nil || kept.Through != 3 || len(r.rows) != 1 || string(r.rows[0].Value) != "2" {
-		t.Errorf("one round of all three lines leaves %+v, through line %d: %v", r.rows, kept.Through, err)
+	return r
+}
+
+func TestAnImportLooksAheadPastALineOfHomes(t *testing.T) {
+	file := strings.NewReader(`{"type":"homes","homes":[{"name":"eu"}]}
+{"key":"k","type":"set","continues":true,"members":[{"name":"a"}]}
+{"type":"homes","homes":[{"name":"eu"}]}
+{"key":"k","value":"v"}
+`)
+	if !hasCollection(t.Context(), file, 1) {
+		t.Error("it finds no collection")
+	}
+	if !holdbackFor(t.Context(), file, false).mayBeReplaced([]byte("k"), 2) {
+		t.Error("it finds no line that replaces the key")
 	}
 }

@@ -66,7 +66,7 @@ func (c *Cluster) load(
 				return done, err
 			}
 		}
-		kept, badLine := r.merge(types, locks != nil, held)
+		kept, badLine := r.merge(types, locks != nil, held, c.now())
 		if err := c.writeItems(writing, r.rows, locks); err != nil {
 			return done, err
 		}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // round is the rows that are written together, and their lines.
@@ -29,14 +29,17 @@ func (r *round) continued() (keys [][]byte) {
 
 // merge leaves one row for each key, so that batches may commit in any order. It drops all from a row that
 // continues a key of another type, unless it is held back. If distinct, no string's key comes twice, as in a backup.
-func (r *round) merge(stored keyTypes, distinct bool, held *holdback) (kept Loaded, _ error) {
-	rows, index, now := r.rows, map[string]int{}, clock.Wall()
+func (r *round) merge(stored keyTypes, distinct bool, held *holdback, now shard.WallTime) (kept Loaded, _ error) {
+	rows, index := r.rows, map[string]int{}
 	r.rows = rows[:0]
 	for n, row := range rows {
 		had, exists := stored[string(row.Key)]
 		i, repeated := index[string(row.Key)]
 		if repeated {
 			had, exists = r.rows[i].Type, true
+			if row.Type != had && r.rows[i].Due(now) { // It leaves no key, and so no type.
+				row.continues = false
+			}
 		}
 		switch misfits := row.continues && exists && row.Type != had; {
 		case held.takes(row, r.lines[n], misfits):
