@@ -1,6 +1,6 @@
 # A restored store gave out an epoch again, if its winner had never heard of it
 
-Status: fixed from feature level 4.
+Status: fixed from feature level 4, but for [a win between two layouts](unheard-win-between-two-layouts.md). [Another form](heir-of-an-unheard-win-goes-back.md) was found later.
 
 **Found by** a new random test of the simulator, `TestPassingProposersOverInMoves`, under seed 57. Reading its trace led to the second form. Neither has been shown on real processes.
 

@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+)
 
 // Rule S10: a swap can take effect although its proposer never hears that it has won.
 
@@ -48,6 +52,94 @@ func TestS10AnUnheardWinMayHaveSeatedAJoiner(t *testing.T) {
 			`)
 		})
 	}
+}
+
+// The node that went on is restored with the store, so only the new witnesses that it seated know of that.
+func TestS10TheHeirOfAnUnheardWinMayHaveGoneBack(t *testing.T) {
+	for name, story := range map[string]string{
+		"a secondary": `
+			cluster nodes=6
+			holders a,b,c *
+			within 1s epoch=2
+			advance 2s
+			store parks
+			holders a,b,c,f1,f2,f3 *
+			within 3s parked=yes
+			advance 1s
+			isolate a,c
+			backup b
+			store up
+			within 15s primary=b writable=yes
+			put k=new                => confirmed
+			isolate f1,f2,f3
+			rollback-silently b
+			restart-store 2
+			heal a,c b
+			mend-store a c
+			start b
+			during 15s a,c.member=no
+		`,
+		"a joiner": `
+			cluster nodes=6
+			store parks
+			pause c
+			within 3s parked=yes
+			isolate a,b,c
+			resume c
+			backup f3
+			store up
+			within 15s primary=f3 a,b,c.member=no writable=yes
+			put k=new                => confirmed
+			isolate f1,f2
+			rollback-silently f3
+			restart-store 1
+			heal a,b,c f3
+			mend-store a b c
+			start f3
+			during 15s a,b,c.member=no
+		`,
+	} {
+		t.Run(name, func(t *testing.T) { tell(t, story) })
+	}
+}
+
+// The holders change again while the swap is on its way, so no intent says whose witnesses it has stored.
+func TestAnUnheardWinBetweenTwoChangesOfHoldersIsForgotten(t *testing.T) {
+	tellOfLoss(t, knownbug.Always(t, "unheard-win-between-two-layouts", "won epoch 3 of shard 0 again"), `
+		cluster nodes=9
+		holders a,b,c *
+		within 1s epoch=2
+		advance 2s
+		store parks
+		holders a,b,c,f1,f2,f3 *
+		within 3s parked=yes
+		advance 1s
+		isolate a,c,f4,f5,f6
+		holders a,b,c,f4,f5,f6 a,c,f4,f5,f6
+		store up
+		within 15s primary=b writable=yes
+		put k=new                => confirmed
+		isolate b,f1,f2,f3
+	`, `
+		restart-store 2
+		mend-store a c
+		during 15s primary=b
+	`)
+}
+
+// Its plan then names no one list either.
+func TestS10AFailoverOutlastsARestartOfTheStoreAndAChangeOfHolders(t *testing.T) {
+	tell(t, `
+		cluster nodes=7
+		store down
+		crash a
+		advance 3s
+		holders a,b,c,f1,f2,f3 b,c,f1,f2,f3,f4
+		advance 1s
+		restart-store
+		store up
+		within 8s writable=yes
+	`)
 }
 
 func TestThreeMembersGoOnWithoutTheFollowersOfAnUnsettledSwap(t *testing.T) {

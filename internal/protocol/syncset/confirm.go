@@ -93,7 +93,7 @@ func (s *Set) confirmByWitnesses() {
 		intent = intent.With(inForce(s.testimony(node)))
 	}
 	c := &s.confirmation
-	if c.awaited = s.uncorroborated(c.vouches, intent.Nodes); c.awaited == nil {
+	if c.awaited = s.uncorroborated(c.vouches, intent); c.awaited == nil {
 		s.confirm()
 	}
 }

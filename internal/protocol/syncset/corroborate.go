@@ -36,15 +36,44 @@ func (s *Set) firstHand(m shard.Member, vouches shard.Vouches) bool {
 	return m == s.host.Self && s.Sure() || s.recovery != nil && s.provesWhole()
 }
 
-// uncorroborated returns the silent nodes that the swap must wait for. named are those that the known intents name.
-func (s *Set) uncorroborated(vouches shard.Vouches, named []shard.NodeID) (silent []shard.NodeID) {
-	config, v := s.copy.Config(), &s.declaration.vouching
+// someMayHaveGoneBack reports that a witness of the config, or of one that an intent proposes, has answered with
+// no proof of its disk, or that a joiner has only vouched, which shows nothing of its disk.
+func (s *Set) someMayHaveGoneBack(vouches shard.Vouches, intent shard.Intent) bool {
 	list, _ := s.witnessList()
-	vouched := func(node shard.NodeID) bool { return slices.Contains(vouches.Nodes, node) }
+	broken := func(node shard.NodeID) bool { return s.answered(node) && s.testimony(node).Broken }
+	onlyVouched := func(node shard.NodeID) bool {
+		_, member := s.copy.Config().Listed(node)
+		return !member && !s.answered(node) && slices.Contains(vouches.Nodes, node)
+	}
+	return slices.ContainsFunc(intent.Nodes, onlyVouched) ||
+		slices.ContainsFunc(append(s.proposedWitnesses(intent), list), func(nodes []shard.NodeID) bool { return slices.ContainsFunc(nodes, broken) })
+}
+
+// uncorroborated returns the silent nodes that the swap must wait for. intent covers the known ones.
+func (s *Set) uncorroborated(vouches shard.Vouches, intent shard.Intent) []shard.NodeID {
+	list, _ := s.witnessList()
 	// Vouching speaks only of epochs, so one that still runs gets time to report its intent and its log too.
+	v, vouched := &s.declaration.vouching, func(node shard.NodeID) bool { return slices.Contains(vouches.Nodes, node) }
 	if vouchers := count(list, vouched); vouchers > v.vouchers {
 		v.vouchers, v.vouchedAt = vouchers, s.host.Now
 	}
+	silent, mayHide := s.silentAmong(list, nil, vouches)
+	if mayHide && silent != nil || slices.ContainsFunc(silent, func(node shard.NodeID) bool { return slices.Contains(intent.Nodes, node) }) {
+		return silent
+	}
+	// A member of a proposed config may have taken over with that one's witnesses, and then gone back.
+	for _, next := range s.proposedWitnesses(intent) {
+		if silent, mayHide := s.silentAmong(next, intent.Nodes, vouches); mayHide && silent != nil {
+			return silent
+		}
+	}
+	return nil
+}
+
+// silentAmong returns the silent members and witnesses, and whether they and those that may have gone back could
+// hide a swap. Joiners count as members.
+func (s *Set) silentAmong(witnesses, joiners []shard.NodeID, vouches shard.Vouches) (silent []shard.NodeID, mayHide bool) {
+	config := s.copy.Config()
 	var blind Blind
 	for _, node := range s.informants() {
 		listed, member := config.Listed(node)
@@ -52,13 +81,16 @@ func (s *Set) uncorroborated(vouches shard.Vouches, named []shard.NodeID) (silen
 		case member && (!s.answered(node) || !s.firstHand(listed, vouches)):
 			blind.Members++
 		case member:
-		case !slices.Contains(list, node):
+		case !slices.Contains(witnesses, node):
 			continue
-		case !s.answeredIntact(node) || s.testimony(node).Broken:
+		case s.answeredIntact(node) && !s.testimony(node).Broken:
+		case slices.Contains(joiners, node):
+			blind.Members++
+		default:
 			blind.Followers++
 		}
 		heard := node == s.host.Self.Node || s.answered(node) && (s.reportOf(node).at != 0 || !s.mayOutrun(node))
-		if heard && s.answeredIntact(node) || vouched(node) && s.host.Now.Sub(v.vouchedAt) >= recoveryGrace {
+		if heard && s.answeredIntact(node) || slices.Contains(vouches.Nodes, node) && s.host.Now.Sub(s.declaration.vouching.vouchedAt) >= recoveryGrace {
 			continue
 		}
 		blind.Unheard++
@@ -66,10 +98,7 @@ func (s *Set) uncorroborated(vouches shard.Vouches, named []shard.NodeID) (silen
 			silent = append(silent, node)
 		}
 	}
-	if blind.MayHideASwap(len(config.Members), list) || slices.ContainsFunc(silent, func(node shard.NodeID) bool { return slices.Contains(named, node) }) {
-		return silent
-	}
-	return nil
+	return silent, blind.MayHideASwap(len(config.Members), witnesses)
 }
 
 // Corroborators returns the nodes for which a swap or a confirmation has lately been held back.

@@ -36,15 +36,20 @@ func (s *Set) nextWitnesses(plan shard.Plan, roster shard.Roster) (lists [][]sha
 	return lists, false
 }
 
-// heardNextWitnesses reports that those who have answered overlap any half of the witnesses of each proposed config.
-func (s *Set) heardNextWitnesses(intent shard.Intent) bool {
+// proposedWitnesses returns those of each config that may have been stored under an intent, as far as this node knows them.
+func (s *Set) proposedWitnesses(intent shard.Intent) (all [][]shard.NodeID) {
 	for _, plan := range intent.Plans {
-		lists, _ := s.nextWitnesses(plan, intent.Roster)
-		if slices.Contains(intent.Nodes, plan.By) && slices.ContainsFunc(lists, s.halfUnheard) {
-			return false
+		if slices.Contains(intent.Nodes, plan.By) {
+			lists, _ := s.nextWitnesses(plan, intent.Roster)
+			all = append(all, lists...)
 		}
 	}
-	return true
+	return all
+}
+
+// heardNextWitnesses reports that those who have answered overlap any half of the witnesses of each proposed config.
+func (s *Set) heardNextWitnesses(intent shard.Intent) bool {
+	return !slices.ContainsFunc(s.proposedWitnesses(intent), s.halfUnheard)
 }
 
 func (s *Set) halfUnheard(witnesses []shard.NodeID) bool {

@@ -57,8 +57,8 @@ func (s *Set) Vouched(next shard.Config, vouches shard.Vouches) bool {
 		}
 	}
 	s.canvass()
-	if secondHand || s.host.Level >= shard.Level4 && slices.ContainsFunc(list, func(node shard.NodeID) bool { return s.answered(node) && s.testimony(node).Broken }) {
-		v.awaited = s.uncorroborated(vouches, intent.Nodes)
+	if secondHand || s.host.Level >= shard.Level4 && s.someMayHaveGoneBack(vouches, intent) {
+		v.awaited = s.uncorroborated(vouches, intent)
 	}
 	if v.awaited != nil || s.outdated() || slices.ContainsFunc(s.informants(), s.outrunBy) {
 		return false
@@ -73,7 +73,7 @@ func (s *Set) Vouched(next shard.Config, vouches shard.Vouches) bool {
 	unheard := slices.DeleteFunc(slices.Clone(intent.Nodes), knowsOfNone)
 	// A later swap took a member or a joiner, and then another of those or half of the next witnesses.
 	noneListed := len(unheard) == 0 && count(members, knowsOfNone) == len(members)
-	if membersVouched { // If one speaks at second hand, uncorroborated has asked for the joiners.
+	if membersVouched { // If one speaks at second hand, uncorroborated has asked for the joiners and the next witnesses.
 		return s.host.Level < shard.Level4 || secondHand || noneListed || len(unheard) == 1 && s.heardNextWitnesses(intent)
 	}
 	return known && quorum && (noneListed || s.heardNextWitnesses(intent)) &&
