@@ -2,7 +2,7 @@
 
 Status: open, and [beyond the fault model](../../docs/guarantees.md#what-goes-undetected).
 
-This is what is left of [a wider loss](left-folders-vouch-for-a-restored-store.md), and was found by reading its fix. It has been shown only in the simulator.
+This is what is left of [a wider loss](left-folders-vouch-for-a-restored-store.md), and was found by reading its fix. It shows in the simulator, and on real processes whose second runs had a shared memory of their own.
 
 **How it shows.** The control store is saved, and two followers then run from other folders on other machines, while their first machines stay up. Two members die, and the third seats those followers and confirms a write.
 It dies too, the store is restored, and the followers start from their first folders. The two old members go on without the write.
