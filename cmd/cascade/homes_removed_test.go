@@ -3,10 +3,12 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"net"
 	"strings"
 	"testing"
 
 	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -47,15 +49,31 @@ func TestARemovedNodeGivesNoTagsFromBeforeARestore(t *testing.T) {
 	next.await("the removed node serves", func() bool { client, err = cascade.Dial(t.Context(), away.Addr, cascade.Options{}); return err == nil })
 	defer client.Close()
 	var got string
-	next.await("it gives a tag", func() bool {
+	givesTag := func() bool {
 		got = string(next.redis(away.RESP, "CS.TAG", "r1", id).Text)
 		return strings.HasPrefix(got, id+".")
-	})
+	}
+	next.await("it gives a tag", givesTag)
 	if got != want {
 		t.Errorf("a Redis client got the tag %s, and not %s", got, want)
 	}
 	next.await("a Go client gets a tag", func() bool { got, err = client.Tag(t.Context(), "r1", id); return err == nil })
 	if got != want {
 		t.Errorf("a Go client got the tag %s, and not %s", got, want)
+	}
+
+	bug := knownbug.Always(t, "lone-node-gives-old-home-tags", "from before the restore")
+	for _, n := range next.Nodes {
+		n.Kill()
+	}
+	next.check(away.Restart())
+	next.await("the node listens", func() bool {
+		conn, err := net.Dial("tcp", away.RESP)
+		return err == nil && conn.Close() == nil
+	})
+	if next.await("it gives a tag alone", givesTag); got == given {
+		bug.Errorf("with no other node, it gave the tag %s from before the restore", got)
+	} else if got != want {
+		t.Errorf("with no other node, it gave the tag %s, which no cluster has given", got)
 	}
 }

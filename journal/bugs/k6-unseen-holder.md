@@ -12,6 +12,6 @@ Status: fixed.
 
 Adding them to the intent's own nodes was simpler. But the next epoch replaces those, and a swap after a restart of the store would have waited for every new witness.
 
-**Cost.** A list of names in version 3's claims and depositions, and in the `intents` file. A node of an earlier release saves no roster, so until all are upgraded a rebuild [asks for `--accept-loss`](holder-that-old-nodes-forget.md). An accepted loss needs no witnesses, so nodes that were down throughout know nothing of the new nodes that it promoted. [That case is open](holder-that-no-roster-names.md).
+**Cost.** A list of names in version 3's claims and depositions, and in the `intents` file. A node of an earlier release saves no roster, so until all are upgraded a rebuild [asks for `--accept-loss`](holder-that-old-nodes-forget.md). An accepted loss needs no witnesses, so nodes that were down throughout know nothing of the new nodes that it promoted. [That case](holder-that-no-roster-names.md) now needs an operator's word, and [a false one](false-word-of-no-other-nodes.md) still loses writes.
 
 **Test.** `TestAMemberThatNoLayoutHasIsWaitedFor`, on real processes, and `TestAHolderThatOnlyAnIntentNamesIsWaitedFor`.

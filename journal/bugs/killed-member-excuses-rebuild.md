@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** One member with a proof excused every silent follower. A proof shows that a disk has not gone back, and not that its node still has its seat.
 
-**Fix.** A silent follower is excused only if the members without a proof, and the silent nodes, are too few to have changed the sync set unseen. The same mistake [is still open](rollback-past-a-killed-member.md) where the store is restored, and not rebuilt.
+**Fix.** A silent follower is excused only if the members without a proof, and the silent nodes, are too few to have changed the sync set unseen. The same mistake where the store is restored, and not rebuilt, [was fixed later](rollback-past-a-killed-member.md).
 
 **Cost.** In a small group, a rebuild beside a rebooted member and a dead follower needs that follower started, with an empty folder if need be, or an accepted loss.
 

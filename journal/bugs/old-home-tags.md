@@ -1,6 +1,6 @@
 # After a move to a new cluster, a user got another tag
 
-Status: fixed.
+Status: fixed, but for [a node that reaches no other](lone-node-gives-old-home-tags.md).
 
 **Found by** the tester of the known issues.
 

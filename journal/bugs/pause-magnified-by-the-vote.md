@@ -11,7 +11,7 @@ The simulator found two ways in which a primary that woke from a pause cut lives
 
 Once the simulator's allowance for a wrong clock was cut to 0.5 s, it found a third. A host that woke from a pause answered an old ping, and its wide bounds
 covered the primary's own wrong clock. Together they outvoted the one quick, right answer, and a key expired 1.4 s early. A slow answer that fits both now has no vote.
-[One case is open](slow-answers-hide-wrong-clock.md).
+[One more case](slow-answers-hide-wrong-clock.md) was fixed later.
 
 After a pause, a primary that hears one disagreeing clock waits for its other member's. [Expiry](../expiry.md) has the details.
 

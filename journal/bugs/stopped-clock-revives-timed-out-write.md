@@ -1,6 +1,6 @@
 # A stop of the primary's clock let a timed-out write start
 
-Status: fixed.
+Status: fixed, but for [a stop of both clocks](stopped-clocks-start-a-timed-out-write.md).
 
 **Found by** the tester of recorded histories, on real processes.
 

@@ -267,7 +267,7 @@ func (m *machine) startFlush(t *rapid.T) {
 }
 
 // crash checks that each shard reopens as it once was, and no earlier than it
-// claimed (B27, B28).
+// claimed.
 func (m *machine) crash(t *rapid.T) {
 	durable := map[shard.ID]shard.Position{}
 	for _, id := range modelShards {

@@ -213,7 +213,7 @@ func TestALostCutDoesNotCommitWhatItReplaced(t *testing.T) {
 	}
 }
 
-func TestDamageBelowTheStateKeepsTheTail(t *testing.T) { // B30
+func TestDamageBelowTheStateKeepsTheTail(t *testing.T) {
 	v := newVictim(t)
 	delete(v.closed, v.closed.segments()[0])
 	o := newOwner(t)
@@ -251,7 +251,7 @@ func TestInterruptedRepairStartsAgain(t *testing.T) {
 	}
 }
 
-func TestRefusalsTouchNothing(t *testing.T) { // B31
+func TestRefusalsTouchNothing(t *testing.T) {
 	v := newVictim(t)
 	errBoots := errors.New("the boots cannot be erased")
 	for want, prepare := range map[error]func(image, *Options){

@@ -50,7 +50,7 @@ func TestTrimmingKeepsIdleAndStuckShards(t *testing.T) {
 	}
 }
 
-func TestTrimmingWaitsForTheState(t *testing.T) { // B28
+func TestTrimmingWaitsForTheState(t *testing.T) {
 	o, m := newOwner(t).open(vfs.NewMem(), modelBudget), model{}
 	defer o.Close()
 	for range 200 {
