@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -129,6 +130,19 @@ func TestFourHostsAreSplitIntoThreesOnlyOnAnOrder(t *testing.T) {
 		t.Errorf("after the order, the layout is %+v", m.layout)
 	}
 	m.requireThreeDisks(false)
+}
+
+func TestNodesThatFillASecondGroupOfThreeFormIt(t *testing.T) {
+	bug, fleet := knownbug.Always(t, "six-nodes-form-no-second-group", "six nodes are one group"), planFleet(8, 1, 1)
+	m := newModel(t, Spec{Shards: 6}, fleet[:4])
+	m.admit(fleet[:6]...)
+	if m.settle(); len(m.shares()) == 1 {
+		bug.Error("six nodes are one group")
+	}
+	m.admit(fleet...)
+	if m.settle(); len(m.shares()) != 2 {
+		t.Errorf("eight nodes have the groups %+v", m.layout.Groups)
+	}
 }
 
 func TestNoLaggardIsDrainedThatIsAFourthHost(t *testing.T) {

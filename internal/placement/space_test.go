@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -66,12 +67,29 @@ func TestDiskThatSomethingElseFillsIsOnlyNamed(t *testing.T) {
 	}
 }
 
-func TestAFullDiskIsRelievedByAGroupOnThreeHosts(t *testing.T) {
-	m := newModel(t, Spec{Shards: 20}, planFleet(7, 1, 1))
-	four := slices.IndexFunc(m.layout.Groups, func(g Group) bool { return len(g.Nodes) > shard.FullSet })
-	small := m.layout.Groups[four].Nodes[0]
-	held := m.layout.ShardsOf(small)
+// fillADiskOfFourHosts returns groups of four and three hosts, the index of the first, and its node whose disk is too small.
+func fillADiskOfFourHosts(t *testing.T) (m *model, four int, small shard.NodeID) {
+	m = newModel(t, Spec{Shards: 20}, planFleet(7, 1, 1))
+	four = slices.IndexFunc(m.layout.Groups, func(g Group) bool { return len(g.Nodes) > shard.FullSet })
+	small = m.layout.Groups[four].Nodes[0]
 	m.size, m.disks = gib*3/2, map[shard.NodeID]int64{small: 16 * gib}
+	return m, four, small
+}
+
+func TestAShardThatHasMovedToThreeHostsCanSpareOne(t *testing.T) {
+	bug := knownbug.Always(t, "moved-shard-needs-all-three-hosts", "needs all three")
+	m, four, _ := fillADiskOfFourHosts(t)
+	m.rest()
+	for _, id := range m.layout.ShardsOf(m.layout.Groups[1-four].Nodes[0]) {
+		if m.layout.NeedsThreeDisks(id) {
+			bug.Errorf("shard %d needs all three of its hosts", id)
+		}
+	}
+}
+
+func TestAFullDiskIsRelievedByAGroupOnThreeHosts(t *testing.T) {
+	m, four, small := fillADiskOfFourHosts(t)
+	held := m.layout.ShardsOf(small)
 	if m.rest(); len(m.layout.ShardsOf(small)) != 8 || m.moves != 2 || m.layout.Groups[1-four].Closing {
 		t.Fatalf("%d moves left the shares %v in %+v", m.moves, m.shares(), m.layout.Groups)
 	}

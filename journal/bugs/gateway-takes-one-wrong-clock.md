@@ -1,6 +1,6 @@
 # A gateway took one node's wrong clock for the cluster's
 
-Status: fixed.
+Status: fixed, but for [a gateway with the same wrong clock](gateway-shares-a-wrong-clock.md).
 
 **Found by** the tester of recorded histories, on real processes.
 

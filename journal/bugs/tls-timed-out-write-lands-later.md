@@ -1,6 +1,6 @@
 # A TLS client's timed-out write landed over its next one
 
-Status: fixed from feature level 4, but for the gap below.
+Status: fixed from feature level 4, but for [a narrower gap](write-within-the-grace-lands-later.md).
 
 **Found by** the tester of [postmarks](../postmarks.md).
 

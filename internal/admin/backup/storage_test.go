@@ -19,6 +19,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/admin/depot/depottest"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -203,4 +204,22 @@ func TestALaterRunNeverStoresTheBytesOfAnEarlierOne(t *testing.T) {
 	if len(sums) != 3 {
 		t.Errorf("three runs stored %d different files", len(sums))
 	}
+}
+
+func TestAnArchiverWaitsOutARefusalOfItsKey(t *testing.T) {
+	c, server := oneShard(t), depottest.Start(t, depottest.Obeys)
+	bug := knownbug.Always(t, "refused-key-ends-the-archiver", "InvalidAccessKeyId")
+	a, err := c.Follow(t.Context(), server.ImpatientBucket(t, "p"), FollowOptions{})
+	must(t, err)
+	server.Handle(func(depottest.Request) depottest.Answer {
+		return depottest.Refusal(http.StatusForbidden, "InvalidAccessKeyId")
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	if err := a.Run(ctx); ctx.Err() == nil {
+		bug.Errorf("the archiver ended: %v", err)
+	}
+	server.Handle(server.Do)
+	_, err = c.Follow(t.Context(), server.Bucket(t, "p"), FollowOptions{})
+	must(t, err)
 }

@@ -174,3 +174,19 @@ func TestASlowSnapshotDropsItsPaceBeforeItsTimeIsUp(t *testing.T) {
 		}
 	})
 }
+
+func TestALongCopyKeepsToItsRate(t *testing.T) {
+	bug := knownbug.Always(t, "erasure-overrides-rate-and-pause", "the pace was 0")
+	synctest.Test(t, func(*testing.T) {
+		const planned = 1 << 20
+		n := &node{Options: Options{EraseWithin: 3 * time.Hour}}
+		pace := n.untilHurried(func(shard.ID) int64 { return planned })
+		pace(0)
+		if time.Sleep(29 * time.Minute); pace(0) != planned {
+			bug.Error("the rate was dropped before a sixth of the time for erasure")
+		}
+		if time.Sleep(time.Hour); pace(0) != planned {
+			bug.Errorf("the pace was %d", pace(0))
+		}
+	})
+}

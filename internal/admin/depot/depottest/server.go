@@ -77,11 +77,20 @@ func (s *Server) Bucket(t testing.TB, prefix string) depot.Store {
 	return BucketAt(t, s.url, prefix)
 }
 
+// ImpatientBucket is Bucket with a client that repeats a failed call for only a second.
+func (s *Server) ImpatientBucket(t testing.TB, prefix string) depot.Store {
+	return newBucket(t, s.url, prefix, time.Second)
+}
+
 // BucketAt is Bucket for any server.
 func BucketAt(t testing.TB, url, prefix string) depot.Store {
+	return newBucket(t, url, prefix, time.Minute)
+}
+
+func newBucket(t testing.TB, url, prefix string, patience time.Duration) depot.Store {
 	env := map[string]string{"AWS_ENDPOINT_URL": url, "AWS_ACCESS_KEY_ID": "tester", "AWS_SECRET_ACCESS_KEY": "secret", "AWS_REGION": "us-east-1"}
 	store, err := depot.NewBucket("bucket/"+prefix, depot.BucketOptions{
-		Getenv: func(name string) string { return env[name] }, MaxStall: 2 * time.Second, Patience: time.Minute,
+		Getenv: func(name string) string { return env[name] }, MaxStall: 2 * time.Second, Patience: patience,
 	})
 	if err != nil {
 		t.Fatal(err)
