@@ -5,7 +5,7 @@ Status: open.
 **Found by** the tester of [the fix for slow copies](slow-copy-outlasts-erasure.md), whose cost it is.
 
 **How it shows.** With `--erase-within 18s`, a node joined over a link of 2 MB/s, while a shard of 30 MB took writes. Its copy started over three times in 80 s, and never finished. No deleted value stayed on any node for over the setting.
-By default it takes a shard that needs 84 hours at full speed. A backup or an export has [a like limit](slow-export-outlasts-erasure.md).
+By default it takes a shard that needs 84 hours at full speed. A backup or an export has [a like limit](slow-export-keeps-deleted-values.md).
 
 **Cause.** A snapshot is the shard at one point, and the log from there on. Take a value that is overwritten or deleted just after that point. The donor must keep it until it has been sent, and the receiver until the whole snapshot is installed.
 So no such copy can both outlast the setting and keep its promise, and erasure wins. The other half of the setting is for the log that the snapshot holds, which stays for up to a third more.
