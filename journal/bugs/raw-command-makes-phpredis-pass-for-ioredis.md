@@ -11,7 +11,7 @@ Status: fixed.
 **Fix.** Those commands no longer count.
 
 A standard command that is sent that way still counted, and a later tester showed that with PHP. After one such `set`, phpredis 5.3.7 died at a planned stop of the only shard's owner.
-So the spelling of most of a connection's commands with a key now decides, and that program lives. One command without a key in small letters still settles it, since ioredis begins with one, and its program may then spell the rest.
+That program now lives, since a stop [no longer goes by spelling](send-off-doubles-a-ruby-pipeline.md). At a cut, the spelling of most of a connection's commands with a key decides. One command without a key in small letters still settles it, since ioredis begins with one, and its program may then spell the rest.
 A PHP program that sends that, or mostly raw commands in small letters, has the same bytes as ioredis, and stays with [the open bug](drain-crashes-phpredis.md).
 
-**Tests.** `TestANodeThatIsCutOffSendsOnlyPHPToAnOwnerInPlaceOfTheHeir` and `TestARawCommandDoesNotChangeWhoIsSentOff`.
+**Tests.** `TestANodeThatIsCutOffSendsOnlyPHPToAnOwnerInPlaceOfTheHeir` and `TestOneRawCommandDoesNotChangeALibrarysSpelling`.

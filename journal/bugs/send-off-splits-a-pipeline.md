@@ -18,6 +18,6 @@ Status: fixed.
 
 The case that the sending away is for still had no swap, in 60,840 keys and 27 restarts.
 
-**Cost.** A client that is amid pipelines for the whole 2 s has its connection closed, as in the last release. In one of those four runs, on crowded cores, three pipelines failed so, and wrote nothing. A network that pauses exactly between two commands can still split a pipeline.
+**Cost.** A client that is amid pipelines for the whole 2 s has its connection closed, as in the last release. In one of those four runs, on crowded cores, three pipelines failed so, and wrote nothing. A network that pauses exactly between two commands [can still split a pipeline](pause-splits-a-cluster-pipeline.md).
 
 **Test.** `TestAStoppingOwnerHandsBackNoPartOfAPipeline`.

@@ -32,6 +32,7 @@ type conn struct {
 	// cutOff says that the node was so when a cluster client's batch began, or that the client overstays,
 	// and dismissed that the client has ever been sent away for that.
 	cutOff, dismissed bool
+	behindWrites      bool          // The next batch had begun to come before the replies to some writes left.
 	backAt            shard.Instant // Since when the node could serve a dismissed connection again.
 	referredAt        shard.Instant // When it began, or a read last got MOVED.
 
@@ -164,6 +165,7 @@ func (c *conn) finishBatch() bool {
 	c.shared.end()
 	c.endBatch()
 	c.endDismissal()
+	c.noteFollowers()
 	c.noteRest()
 	c.makeLastCall()
 	c.unload()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/server/slots"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -29,8 +30,8 @@ func (c *conn) redirect(cmd *command, a args) bool {
 	if c.noteSpelling(cmd, a); owners == nil || first == 0 {
 		return false
 	}
-	if due := c.mayBeIoredis(); due != c.sendOff.due.Load() {
-		c.sendOff.due.Store(due)
+	if c.beginsAsIoredis() && !c.sendOff.due.Load() {
+		c.sendOff.due.Store(true)
 	}
 	slot := slots.SlotOf(a[first])
 	if c.leaving() {
@@ -58,8 +59,17 @@ func (c *conn) redirect(cmd *command, a args) bool {
 	return true
 }
 
-// alone reports that the present command is the only one in hand, and part of no transaction.
-func (c *conn) alone() bool { return c.onlyInHand() && !c.queuing && !c.multi.placed }
+// alone reports that the present command is the only one in hand, and part of no transaction or pipeline.
+func (c *conn) alone() bool {
+	return c.onlyInHand() && !c.queuing && !c.multi.placed && !c.behindWrites
+}
+
+// noteFollowers comes before a batch's last replies leave, so no input is yet in answer to them. Unlike ioredis,
+// a library may send a pipeline command by command, and at one MOVED send all of it again.
+func (c *conn) noteFollowers() {
+	s := &c.stream
+	c.behindWrites = c.view.owners != nil && c.library != ioredis && c.login.writing && (s.cursor() != s.received || link.Unread(s.socket) > 0)
+}
 
 func (c *conn) onlyInHand() bool { return c.batchCommands == 1 && len(c.stream.unread()) == 0 }
 

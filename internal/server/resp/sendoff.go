@@ -20,7 +20,7 @@ import (
 
 // sendOff is a connection's part in that.
 type sendOff struct {
-	due  atomic.Bool // Its client may be ioredis, and has used a key here.
+	due  atomic.Bool // Its client began as ioredis does, and has used a key here.
 	late bool        // Every command gets MOVED.
 	// way has the node and, as its first, the slot of each such MOVED. ioredis sends a pipeline again only if its errors are alike.
 	way *slots.Range
@@ -91,7 +91,7 @@ func (c *conn) overstays() bool {
 	if o.late || d == nil || !o.due.Load() {
 		return o.late
 	}
-	inPipeline := c.queuing || c.stream.cursor() != c.lastCall.pieceEnd || o.amid
+	inPipeline := c.queuing || c.stream.cursor() != c.lastCall.pieceEnd || o.amid || c.behindWrites
 	if inPipeline || clock.Now().Sub(max(d.at, c.referredAt)) < referralTime {
 		return false
 	}

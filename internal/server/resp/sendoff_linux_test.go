@@ -26,8 +26,8 @@ func TestAStoppingNodeWaitsForIoredisToLeave(t *testing.T) {
 	t.Parallel()
 	node := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1}).Nodes[0]
 	c := dial(t, node.Addr)
-	c.send(encode("set", "a", "1")) // As from a version that gives no name.
-	c.expect("the write", c.receive(), "+OK")
+	c.send(encode("info") + encode("set", "a", "1")) // As from a version that gives no name.
+	c.expect("the write", c.receiveMany(2)[1], "+OK")
 	var stopping sync.WaitGroup
 	began := clock.Now()
 	stopping.Go(node.Terminate)

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -33,18 +34,28 @@ func TestANamelessIoredisIsCaughtWithoutItsWatch(t *testing.T) {
 	}
 }
 
-func TestARawCommandDoesNotChangeWhoIsSentOff(t *testing.T) {
+func TestOnlyANamelessClientThatBeginsAsIoredisIsSentOff(t *testing.T) {
 	t.Parallel()
-	const small, capital = "set a 1 => +OK\n", "SET a 1 => +OK\n"
 	for script, want := range map[string]bool{
-		small + capital:                  false,
-		capital + capital + small:        false,
-		small + small + capital:          true,
-		asOldIoredis + capital + capital: true,
+		"set a 1 => +OK":                false,
+		"ping => +PONG\nset a 1 => +OK": false,
+		asOldIoredis + "SET a 1 => +OK": true,
 	} {
 		p := newOwnerPair(t, shard.Level4)
 		if p.dial(t, 0).play(script); p.servers["n0"].hasClientsToSendOff() != want {
 			t.Errorf("it is sent off: %v, after\n%s", !want, script)
+		}
+	}
+}
+
+func TestOneRawCommandDoesNotChangeALibrarysSpelling(t *testing.T) {
+	for commands, want := range map[string]bool{"get GET": false, "GET GET get": false, "get get GET": true} {
+		var c conn
+		for name := range strings.FieldsSeq(commands) {
+			c.noteSpelling(lookUp([]byte(name)), args{[]byte(name), []byte("k")})
+		}
+		if c.spelling.small() != want {
+			t.Errorf("%s counts as small letters: %v", commands, !want)
 		}
 	}
 }
