@@ -26,7 +26,8 @@ type sendOff struct {
 	way *slots.Range
 
 	batchEnd offset
-	amid     bool // The last batch was only part of a pipeline, though it may have ended between two commands.
+	pausedAt offset // Where its input last stopped while the node held its replies back.
+	amid     bool   // The last batch was only part of a pipeline, though it may have ended between two commands.
 }
 
 // departure is when a node left the maps, and what they showed until then.
@@ -91,13 +92,25 @@ func (c *conn) overstays() bool {
 	if o.late || d == nil || !o.due.Load() {
 		return o.late
 	}
-	inPipeline := c.queuing || c.stream.cursor() != c.lastCall.pieceEnd || o.amid || c.behindWrites
-	if inPipeline || clock.Now().Sub(max(d.at, c.referredAt)) < referralTime {
+	if clock.Now().Sub(max(d.at, c.referredAt)) < referralTime {
+		return false
+	}
+	if c.inPipeline() {
+		// A busy client may always seem to be. It pauses for lack of replies, and all that it has sent by then still runs.
+		if c.stream.cursor() >= o.pausedAt && !c.closing() && c.stream.drain() {
+			o.pausedAt = c.stream.received
+		}
 		return false
 	}
 	c.stream.drain() // Most programs soon stop to wait for their replies, and then send nothing that could pass.
 	o.late = !link.CallerOf(c.stream.socket).Gone
 	return o.late
+}
+
+// inPipeline reports that the next batch may belong to the same pipeline as the last.
+func (c *conn) inPipeline() bool {
+	o, at := &c.sendOff, c.stream.cursor()
+	return c.queuing || at != c.lastCall.pieceEnd || at != o.pausedAt && (at < o.pausedAt || o.amid || c.behindWrites)
 }
 
 // wayOut returns what MOVED says to a client that overstays. If it can, it names a slot whose owner has not changed,

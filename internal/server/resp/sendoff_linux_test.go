@@ -68,14 +68,14 @@ func TestAStoppingOwnerHandsBackNoPartOfAPipeline(t *testing.T) {
 	node.referredAt = clock.Now().Add(-referralTime)
 	node.sendOff.due.Store(true)
 	u.server.departure.Store(&departure{at: node.referredAt})
-	if node.overstays() {
+	if !node.inPipeline() {
 		t.Fatal("the rest of the pipeline would get MOVED")
 	}
 	node.nextBatch()
 	node.runBatch()
 	u.send(command)
 	eventually(t, "more has come before the replies", func() bool { return link.Prompt(u.socket) > 0 })
-	if node.finishBatch(); node.overstays() {
+	if node.finishBatch(); !node.inPipeline() {
 		t.Fatal("what the client's kernel held would get MOVED")
 	}
 	node.nextBatch()
@@ -83,11 +83,37 @@ func TestAStoppingOwnerHandsBackNoPartOfAPipeline(t *testing.T) {
 	u.send(command)
 	eventually(t, "yet more has come", func() bool { return link.Prompt(u.socket) > 0 })
 	node.sendOff.batchEnd -= crowdedReadBytes
-	if node.finishBatch(); node.overstays() {
+	if node.finishBatch(); !node.inPipeline() {
 		t.Fatal("what follows a large read would get MOVED")
 	}
 	if node.serveBatch(); !node.overstays() {
 		t.Error("the next pipeline would run")
+	}
+}
+
+// Each batch is large, and has more behind it.
+func TestAStoppingOwnerSendsABusyClientAwayWhereItPaused(t *testing.T) {
+	t.Parallel()
+	const command = "SET a 12345678\r\n"
+	u := newUnserved(t, Options{})
+	node := u.accept()
+	node.logOut()
+	node.sendOff.due.Store(true)
+	send := func() {
+		u.send(command)
+		eventually(t, "a command has come", func() bool { return link.Prompt(u.socket) > 0 })
+	}
+	send()
+	for batch, want := range []bool{false, false, true} {
+		if node.nextBatch(); node.overstays() != want {
+			t.Fatalf("batch %d would get MOVED: %v", batch, !want)
+		}
+		node.runBatch()
+		send()
+		node.sendOff.batchEnd -= crowdedReadBytes
+		node.finishBatch()
+		node.referredAt = clock.Now().Add(-referralTime)
+		u.server.departure.Store(&departure{at: node.referredAt})
 	}
 }
 
