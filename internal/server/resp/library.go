@@ -11,10 +11,12 @@ const (
 	goRedis
 	ioredis
 	nodeRedis
+	newGlide    // Valkey GLIDE, until noteGlide has seen what the connection is for.
+	sharedGlide // Its cluster client may send any command on another connection.
 	otherLibrary
 )
 
-var libraries = map[string]library{"redis-py": redisPy, "go-redis": goRedis, "ioredis": ioredis, "iovalkey": ioredis, "node-redis": nodeRedis}
+var libraries = map[string]library{"redis-py": redisPy, "go-redis": goRedis, "ioredis": ioredis, "iovalkey": ioredis, "node-redis": nodeRedis, "Glide": newGlide}
 
 func libraryNamed(name []byte) library {
 	for prefix, l := range libraries {
@@ -23,6 +25,17 @@ func libraryNamed(name []byte) library {
 		}
 	}
 	return otherLibrary
+}
+
+// noteGlide tells GLIDE's connections apart. It pings those that a whole program shares before it uses them, and not one that it lends out as a scope.
+func (c *conn) noteGlide(cmd *command, a args) {
+	switch {
+	case c.library != newGlide:
+	case cmd.name == "ping":
+		c.library = sharedGlide
+	case cmd.firstKey(a) != 0:
+		c.library = otherLibrary
+	}
 }
 
 // readsForms reports that it looks for a key in a command's subcommands. Others, such as the

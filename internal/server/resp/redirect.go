@@ -27,6 +27,7 @@ var (
 // redirect answers a command that belongs elsewhere, and reports whether it did.
 func (c *conn) redirect(cmd *command, a args) bool {
 	owners, first := c.view.owners, cmd.firstKey(a)
+	c.noteGlide(cmd, a)
 	if c.noteSpelling(cmd, a); owners == nil || first == 0 {
 		return false
 	}

@@ -18,6 +18,8 @@ var (
 	errFcallKey = invalid("the key of FCALL must be the first key or tag of its command, which is then given again")
 	errWatch    = invalid("the cluster client of ioredis may send MULTI to another node than WATCH, where nothing would guard it; " +
 		"use FCALL CS.SET or FCALL CS.BATCH with IFVERSION")
+	errGlideWatch = invalid("the cluster client of GLIDE may send MULTI to another node than WATCH, where nothing would guard it; " +
+		"use a scoped connection, or FCALL CS.SET or FCALL CS.BATCH with IFVERSION")
 )
 
 // resolve returns the command that some words stand for, which may be nil, and that command's own words.
@@ -74,6 +76,8 @@ func (l library) misroutes(cmd *command, a args) *wire.Refusal {
 	switch {
 	case cmd.name == "watch" && l == ioredis:
 		return errWatch
+	case cmd.name == "watch" && l == sharedGlide:
+		return errGlideWatch
 	case cmd.isOwn() && !l.findsKeyAt(cmd.routingKey(a)):
 		return invalid("this client may send %s to the wrong node, and so out of order; send FCALL %[1]s 1 KEY, and then the same arguments", strings.ToUpper(cmd.name))
 	}

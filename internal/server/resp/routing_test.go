@@ -88,6 +88,19 @@ func TestAWatchThatMightGuardNothingIsRefused(t *testing.T) {
 	r.connect(t).play("CLIENT SETINFO LIB-NAME ioredis => +OK\nWATCH k => +OK")
 }
 
+func TestGlideMayWatchOnlyOnAConnectionOfItsOwn(t *testing.T) {
+	const named = "CLIENT SETINFO LIB-NAME GlideJS => +OK\n"
+	r := newRegion(t, upgraded)
+	dial(t, r.addr).playAtOnce(named + `PING => +PONG
+		SET k 1 => +OK
+		WATCH k => -ERR the cluster client of GLIDE...IFVERSION
+		MULTI => +OK
+		SET k mine => +QUEUED
+		EXEC => -EXECABORT ...`)
+	dial(t, r.addr).play(named + "WATCH k => +OK\nPING => +PONG\nWATCH k => +OK")
+	r.connect(t).play(named + "PING => +PONG\nWATCH k => +OK")
+}
+
 func TestALoneFcallIsRedirectedByItsKey(t *testing.T) {
 	namedAndNameless(t, func(c *client, keyed func(string) string) {
 		c.play(keyed("FCALL CS.MGET 1 key 1 key => -MOVED ... target"))
