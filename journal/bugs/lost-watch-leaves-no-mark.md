@@ -6,6 +6,7 @@ Status: open. [No server can avoid it](../lost-watches.md#what-no-server-can-do)
 
 **How it shows.** A library reconnects by itself between `WATCH` and `EXEC`, and the transaction runs although the key has changed. It takes a library that neither calls itself ioredis nor [begins as that does](nameless-ioredis-loses-its-watch.md), such as an old ioredis with `enableReadyCheck: false`,
 or a transaction that comes over two minutes late, writes nothing or touches none of the watched tags. If the new connection has a second `WATCH`, it is enough that the transaction does not name the first one's key.
+So does that of [a GLIDE under another name](glide-watch-follows-owner.md), if its owner changes.
 It also runs if ioredis comes back to the same server before that has seen the old connection end. Servers of an earlier release write and show no marks, and a rolling upgrade from one lost 13 of 1,730 updates.
 
 **Cause.** Such a transaction has the same bytes as one from a client that never watched, which must run.
