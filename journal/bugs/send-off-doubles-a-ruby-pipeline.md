@@ -2,7 +2,7 @@
 
 Status: fixed. [A client that is taken for ioredis can still be split](pause-splits-a-cluster-pipeline.md).
 
-**Found by** the tester of clients. It came with [the sending away of cluster clients](planned-stop-swaps-cluster-writes.md).
+**Found by** the tester of Redis clients. It came with [the sending away of cluster clients](planned-stop-swaps-cluster-writes.md).
 
 **How it showed.** Clients of redis-rb 4.8 sent pipelines of `INCR`s through a rolling restart. In each of five runs, one to three confirmed pipelines counted too much, as 351 for 200. `c8817e44` had none in 48 restarts.
 

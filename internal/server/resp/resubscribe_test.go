@@ -15,9 +15,10 @@ func TestASubscriberThatFollowsTheOwnerGetsEachMessageOnce(t *testing.T) {
 	nodes := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1}).Nodes
 	subscribers := []*client{dial(t, nodes[0].Addr), dial(t, nodes[1].Addr)}
 	for _, c := range subscribers {
-		c.play("CLIENT SETINFO LIB-NAME ioredis => +OK\nSSUBSCRIBE news => ['ssubscribe' 'news' :1]")
+		c.send(encode("client", "setinfo", "lib-name", "ioredis") + encode("ssubscribe", "news"))
+		c.expect("the subscription", c.receiveMany(2)[1], "['ssubscribe' 'news' :1]")
 	}
-	dial(t, nodes[2].Addr).play("SPUBLISH news hello => :0")
+	dial(t, nodes[2].RESP).play("SPUBLISH news hello => :0")
 	copies := 0
 	for _, c := range subscribers {
 		if c.receive() == "['smessage' 'news' 'hello']" {
