@@ -121,3 +121,7 @@ between them, now wait for these clients.
 The client that waits 200 ms sees no answer where a healthy write takes longer, as between far regions. Its writes therefore count once a read has shown them.
 In over 100 runs of the scenarios, most with two clusters on two processors, the longest gap was 6.8 s, apart from the wait of `lone-survivor`.
 These clients do not cover reads or Redis connections.
+
+## Stock clients on the last release
+
+A trial build ran the scenario `stock-clients` with the servers of `c8817e44`. It failed on writes that were given up at a gateway and on their way, a drain between two writes, a lost watch, a pipeline that a stop cut, and a gateway's read of its Go client's write. Today's servers passed. [The pool](bugs/pool-over-gateways-misses-own-writes.md) needs a secure cluster, and has its own figures.
