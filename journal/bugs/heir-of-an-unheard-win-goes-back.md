@@ -14,5 +14,6 @@ A joiner's vouch also passed for its word that no later config exists, although 
 The count is the same as before unless an open intent names a joiner or other witnesses.
 
 **Cost.** If the store restarts during such a swap, and a member or the joiner has been rebooted or has died since, the shard can also wait for a silent node among its next witnesses. `cascade status` names it, and a removed node is not waited for.
+At first it also [stopped a plain failover](rebooted-joiner-stops-failover.md), and [a narrower wait](rebooted-joiner-waits-for-a-dead-member.md) remains.
 
 **Test.** Both stories of `TestS10TheHeirOfAnUnheardWinMayHaveGoneBack` failed under three seeds of three without the fix. Eight random mixtures of rollbacks, resumes and forgotten swaps passed 6,437 new seeds with it.

@@ -98,9 +98,70 @@ func TestS10TheHeirOfAnUnheardWinMayHaveGoneBack(t *testing.T) {
 			start f3
 			during 15s a,b,c.member=no
 		`,
+		"a joiner, which made a majority with a secondary that is silent": `
+			cluster nodes=9
+			store parks
+			pause c
+			within 3s parked=yes
+			isolate a,c,f2,f3,f4,f5
+			resume c
+			backup f6
+			store up
+			within 15s a,c.member=no writable=yes
+			put k=new                => confirmed
+			isolate b,f1
+			rollback-silently f6
+			restart-store 1
+			heal a,c,f2,f3,f4,f5,f6 a,c,f2,f3,f4,f5,f6
+			mend-store a c f2 f3 f4 f5
+			start f6
+			during 15s a,c.member=no
+		`,
 	} {
 		t.Run(name, func(t *testing.T) { tell(t, story) })
 	}
+}
+
+// The other two members are in every proposed config, so the joiner and the dead one are no majority of any.
+func TestS10ARebootedJoinerDoesNotStopAFailover(t *testing.T) {
+	for nodes, joiner := range map[string]string{"6": "f3", "7": "f4", "9": "f6"} {
+		t.Run(nodes+" nodes", func(t *testing.T) {
+			tell(t, `
+				cluster nodes=`+nodes+`
+				put k=v                  => confirmed
+				advance 3s
+				store down
+				crash `+joiner+`
+				advance 3s
+				crash c
+				start `+joiner+`
+				advance 2s
+				restart-store
+				store up
+				within 8s writable=yes
+			`)
+		})
+	}
+}
+
+// The first proposal kept c, so it and the joiner are a majority of a config that the store may have forgotten.
+func TestAFailoverOutlastsARebootedJoinerAfterBothSecondariesFailed(t *testing.T) {
+	tellOfBug(t, "rebooted-joiner-waits-for-a-dead-member", `
+		cluster nodes=6
+		put k=v                  => confirmed
+		advance 3s
+		store down
+		pause b
+		advance 3s
+		resume b
+		crash f3
+		advance 3s
+		crash c
+		start f3
+		advance 2s
+		restart-store
+		store up
+	`, "within 8s writable=yes", "start c \n within 10s writable=yes generation=0")
 }
 
 // The holders change again while the swap is on its way, so no intent says whose witnesses it has stored.

@@ -45,8 +45,12 @@ func (s *Set) someMayHaveGoneBack(vouches shard.Vouches, intent shard.Intent) bo
 		_, member := s.copy.Config().Listed(node)
 		return !member && !s.answered(node) && slices.Contains(vouches.Nodes, node)
 	}
-	return slices.ContainsFunc(intent.Nodes, onlyVouched) ||
-		slices.ContainsFunc(append(s.proposedWitnesses(intent), list), func(nodes []shard.NodeID) bool { return slices.ContainsFunc(nodes, broken) })
+	for _, next := range s.proposals(intent) {
+		if slices.ContainsFunc(next, broken) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(list, broken) || slices.ContainsFunc(intent.Nodes, onlyVouched)
 }
 
 // uncorroborated returns the silent nodes that the swap must wait for. intent covers the known ones.
@@ -57,28 +61,45 @@ func (s *Set) uncorroborated(vouches shard.Vouches, intent shard.Intent) []shard
 	if vouchers := count(list, vouched); vouchers > v.vouchers {
 		v.vouchers, v.vouchedAt = vouchers, s.host.Now
 	}
-	silent, mayHide := s.silentAmong(list, nil, vouches)
-	if mayHide && silent != nil || slices.ContainsFunc(silent, func(node shard.NodeID) bool { return slices.Contains(intent.Nodes, node) }) {
+	members := len(s.copy.Config().Members)
+	silent, blind := s.silentAmong(list, nil, vouches)
+	named := func(node shard.NodeID) bool { return slices.Contains(intent.Nodes, node) }
+	if silent != nil && blind.MayHideASwap(members, list) || slices.ContainsFunc(silent, named) {
 		return silent
 	}
 	// A member of a proposed config may have taken over with that one's witnesses, and then gone back.
-	for _, next := range s.proposedWitnesses(intent) {
-		if silent, mayHide := s.silentAmong(next, intent.Nodes, vouches); mayHide && silent != nil {
+	for plan, next := range s.proposals(intent) {
+		silent, blind := s.silentAmong(next, intent.Nodes, vouches)
+		if silent != nil && blind.seated(s.openSeats(plan, vouches)).MayHideASwap(members, next) {
 			return silent
 		}
 	}
 	return nil
 }
 
-// silentAmong returns the silent members and witnesses, and whether they and those that may have gone back could
-// hide a swap. Joiners count as members.
-func (s *Set) silentAmong(witnesses, joiners []shard.NodeID, vouches shard.Vouches) (silent []shard.NodeID, mayHide bool) {
+// openSeats returns how many members of one of a plan's configs could hide a swap of it. The others speak at first hand,
+// and all its configs keep them. A proposer that does not may have had a wider plan.
+func (s *Set) openSeats(plan shard.Plan, vouches shard.Vouches) int {
 	config := s.copy.Config()
-	var blind Blind
+	if proposer, member := config.Listed(plan.By); !member || !s.accountsFor(proposer, vouches) {
+		return shard.FullSet
+	}
+	return shard.FullSet - count(config.Members, func(m shard.Member) bool { return !slices.Contains(plan.Drops, m.Node) && s.accountsFor(m, vouches) })
+}
+
+// accountsFor reports that a member has answered, and would have reported any intent that the listed run saved.
+func (s *Set) accountsFor(m shard.Member, vouches shard.Vouches) bool {
+	return s.answered(m.Node) && s.firstHand(m, vouches)
+}
+
+// silentAmong returns the silent members and witnesses, and counts them with those that may have gone back.
+// Joiners count as members.
+func (s *Set) silentAmong(witnesses, joiners []shard.NodeID, vouches shard.Vouches) (silent []shard.NodeID, blind Blind) {
+	config := s.copy.Config()
 	for _, node := range s.informants() {
 		listed, member := config.Listed(node)
 		switch {
-		case member && (!s.answered(node) || !s.firstHand(listed, vouches)):
+		case member && !s.accountsFor(listed, vouches):
 			blind.Members++
 		case member:
 		case !slices.Contains(witnesses, node):
@@ -98,7 +119,7 @@ func (s *Set) silentAmong(witnesses, joiners []shard.NodeID, vouches shard.Vouch
 			silent = append(silent, node)
 		}
 	}
-	return silent, blind.MayHideASwap(len(config.Members), witnesses)
+	return silent, blind
 }
 
 // Corroborators returns the nodes for which a swap or a confirmation has lately been held back.

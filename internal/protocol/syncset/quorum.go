@@ -18,5 +18,11 @@ func (b Blind) MayHideASwap(members int, holders []shard.NodeID) bool {
 	return (2*b.Members > members || b.Members > 0 && b.Members+b.Followers >= quorum) && b.Unheard > dispensable(holders)
 }
 
+// seated returns the count for a config that has only so many seats for them. The other members are its followers.
+func (b Blind) seated(seats int) Blind {
+	members := min(b.Members, seats)
+	return Blind{Members: members, Followers: b.Followers + b.Members - members, Unheard: b.Unheard}
+}
+
 // dispensable returns how many unheard nodes a group is always excused. That is none or fewer in a small one.
 func dispensable(holders []shard.NodeID) int { return witnessQuorum(holders) - shard.FullSet - 1 }

@@ -1,6 +1,7 @@
 package syncset
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -36,20 +37,28 @@ func (s *Set) nextWitnesses(plan shard.Plan, roster shard.Roster) (lists [][]sha
 	return lists, false
 }
 
-// proposedWitnesses returns those of each config that may have been stored under an intent, as far as this node knows them.
-func (s *Set) proposedWitnesses(intent shard.Intent) (all [][]shard.NodeID) {
-	for _, plan := range intent.Plans {
-		if slices.Contains(intent.Nodes, plan.By) {
+// proposals yields each plan of an intent that is in force, with each list of witnesses that its configs may have, as far as this node knows.
+func (s *Set) proposals(intent shard.Intent) iter.Seq2[shard.Plan, []shard.NodeID] {
+	return func(yield func(shard.Plan, []shard.NodeID) bool) {
+		for _, plan := range intent.Plans {
 			lists, _ := s.nextWitnesses(plan, intent.Roster)
-			all = append(all, lists...)
+			for _, list := range lists {
+				if slices.Contains(intent.Nodes, plan.By) && !yield(plan, list) {
+					return
+				}
+			}
 		}
 	}
-	return all
 }
 
 // heardNextWitnesses reports that those who have answered overlap any half of the witnesses of each proposed config.
 func (s *Set) heardNextWitnesses(intent shard.Intent) bool {
-	return !slices.ContainsFunc(s.proposedWitnesses(intent), s.halfUnheard)
+	for _, next := range s.proposals(intent) {
+		if s.halfUnheard(next) {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *Set) halfUnheard(witnesses []shard.NodeID) bool {
