@@ -1,6 +1,6 @@
 # Followers that returned to their old folders vouched for a restored store
 
-Status: fixed on one machine. [A return from other machines](followers-return-from-other-machines.md) is still open.
+Status: fixed for runs that can reach each other's notes, which took [a second fix](other-note-place.md). [A return from other machines](followers-return-from-other-machines.md) is still open.
 
 **Found by** the tester of the fix for [rebuilding members](rebuilding-member-blocks-failover.md), on real processes.
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -16,14 +17,26 @@ import (
 
 var present = clock.Presence{WallLead: time.Hour, Resumes: 1}
 
-// ownNotePlace gives a test a place in memory for itself, and returns a data folder.
-func ownNotePlace(t testing.TB) string {
+func dirInMemory(t testing.TB) string {
 	place, err := os.MkdirTemp("/dev/shm", "cascade-test") //nolint:usetesting // It must be in memory.
 	if err != nil || checkInMemory(place) != nil {
 		t.Skip("this machine has no shared memory")
 	}
 	t.Cleanup(func() { os.RemoveAll(place) })
-	t.Setenv("RUNTIME_DIRECTORY", place)
+	return place
+}
+
+// ownSharedMemory is what a test's later runs would see on another machine, or in another container.
+func ownSharedMemory(t testing.TB) {
+	was := sharedMemory
+	sharedMemory = dirInMemory(t)
+	t.Cleanup(func() { sharedMemory = was })
+}
+
+// ownNotePlace gives a test a place in memory for itself, and returns a data folder.
+func ownNotePlace(t testing.TB) string {
+	ownSharedMemory(t)
+	t.Setenv("RUNTIME_DIRECTORY", dirInMemory(t))
 	return filepath.Join(t.TempDir(), "node")
 }
 
@@ -95,6 +108,64 @@ func TestTheNoteOfAFolderThatWasLeftStillExposesALogThatWentBack(t *testing.T) {
 	runUntil(t, dir+"-other", 0, 0)
 	if f, _ := startNoted(t, dir, 99); !errors.Is(f.Distrusted(), ErrWentBack) {
 		t.Errorf("distrusted: %v", f.Distrusted())
+	}
+}
+
+func TestARunFromAnotherFolderVoidsANoteInAnotherPlace(t *testing.T) {
+	for name, places := range map[string][2]string{
+		"a unit, then by hand": {dirInMemory(t), ""},
+		"by hand, then a unit": {"", dirInMemory(t)},
+		"two units":            {dirInMemory(t), dirInMemory(t)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := ownNotePlace(t)
+			t.Setenv("RUNTIME_DIRECTORY", places[0])
+			first := runUntil(t, dir, 0, 100)
+			t.Setenv("RUNTIME_DIRECTORY", places[1])
+			runUntil(t, dir+"-other", 0, 0)
+			t.Setenv("RUNTIME_DIRECTORY", places[0])
+			second := runUntil(t, dir, 100, 100)
+			if f, _ := startNoted(t, dir, 100); f.Whole(first) || !f.Whole(second) {
+				t.Errorf("whole: first %t, second %t", f.Whole(first), f.Whole(second))
+			}
+		})
+	}
+}
+
+func TestARunThatKeepsNoNoteVoidsThoseOfOtherFolders(t *testing.T) {
+	dir := ownNotePlace(t)
+	first := runUntil(t, dir, 0, 100)
+	t.Run("with no place", func(t *testing.T) {
+		t.Setenv("RUNTIME_DIRECTORY", "/proc")
+		f := open(t, dir+"-other", vfs.Default)
+		must(t, f.Bind("c1"))
+		_, err := f.OpenNote(0, present)
+		must(t, err)
+	})
+	if f, _ := startNoted(t, dir, 100); f.Whole(first) {
+		t.Error("the note still vouches for the boot")
+	}
+}
+
+func TestAStartRemovesTheLinksToPlacesThatAreGone(t *testing.T) {
+	dir := ownNotePlace(t)
+	runUntil(t, dir, 0, 100)
+	must(t, os.RemoveAll(notePlace()))
+	t.Setenv("RUNTIME_DIRECTORY", "")
+	runUntil(t, dir, 100, 100)
+	if left := notes(t); len(left) != 1 {
+		t.Errorf("the place holds %v", left)
+	}
+}
+
+// The same goes for another user, whose places are private.
+func TestARunInAnotherContainerVoidsANote(t *testing.T) {
+	bug := knownbug.Always(t, "followers-return-from-other-machines", "still vouches")
+	dir := ownNotePlace(t)
+	first := runUntil(t, dir, 0, 100)
+	t.Run("in the other container", func(t *testing.T) { runUntil(t, ownNotePlace(t), 0, 0) })
+	if f, _ := startNoted(t, dir, 100); f.Whole(first) {
+		bug.Errorf("the note of the folder that was left still vouches for it")
 	}
 }
 

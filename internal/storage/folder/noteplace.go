@@ -21,15 +21,21 @@ const noteSuffix = ".note3"
 // podGroupMode is what a kubelet makes of a private folder, each time that it sets up a volume for a pod's fsGroup.
 const podGroupMode = os.ModeDir | os.ModeSetgid | 0o770
 
+// sharedMemory has the notes of the runs that are given no other place. Only tests change it.
+var sharedMemory = "/dev/shm"
+
 // notePlace returns the folder of this user's notes. systemd sets the variable for a unit with a RuntimeDirectory.
 func notePlace() string {
 	runtimeDir, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":")
-	return filepath.Join(cmp.Or(runtimeDir, "/dev/shm"), fmt.Sprintf("cascade-%d", os.Geteuid()))
+	return notePlaceIn(cmp.Or(runtimeDir, sharedMemory))
 }
 
-// openNotePlace opens that folder, if it is in memory and only this user can reach into it.
-func openNotePlace() (*os.Root, error) {
-	path := notePlace()
+func notePlaceIn(dir string) string {
+	return filepath.Join(dir, fmt.Sprintf("cascade-%d", os.Geteuid()))
+}
+
+// openNotePlace opens such a folder, if it is in memory and only this user can reach into it.
+func openNotePlace(path string) (*os.Root, error) {
 	if err := checkInMemory(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
@@ -63,7 +69,8 @@ func (f *Folder) claimNote() (*os.File, noteHead, error) {
 	if err != nil {
 		return nil, noteHead{}, err
 	}
-	place, err := openNotePlace()
+	place, err := openNotePlace(notePlace())
+	f.voidNotesElsewhere(own.lasting) // Even a run that keeps no note witnesses swaps.
 	if err != nil {
 		return nil, noteHead{}, err
 	}
@@ -158,7 +165,7 @@ func removeNotes(place *os.Root, unwanted func(head noteHead, path string) bool)
 
 // ForgetNote does to the note of a stopped node's folder what a loss of power does.
 func ForgetNote(dir string) error {
-	place, unusable := openNotePlace()
+	place, unusable := openNotePlace(notePlace())
 	if unusable != nil {
 		return nil //nolint:nilerr // No node can have kept a note there.
 	}
