@@ -1,6 +1,6 @@
 # A rebooted follower that was picked as joiner stopped a failover
 
-Status: fixed. It was never released. [A narrower wait](rebooted-joiner-waits-for-a-dead-member.md) is needed, and stays.
+Status: fixed. It was never released. [A narrower wait](rebooted-joiner-waits-for-a-dead-member.md) stays.
 
 **Found by** the tester of the core's fixes, on real processes. [The fix for the heir of an unheard win](heir-of-an-unheard-win-goes-back.md) caused it.
 

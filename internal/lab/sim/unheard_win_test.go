@@ -150,9 +150,10 @@ func TestAFailoverOutlastsARebootedJoinerAfterBothSecondariesFailed(t *testing.T
 		cluster nodes=6
 		put k=v                  => confirmed
 		advance 3s
-		store down
+		store parks
 		pause b
-		advance 3s
+		within 3s parked=yes
+		store down
 		resume b
 		crash f3
 		advance 3s
