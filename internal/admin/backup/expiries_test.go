@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"io"
 	"strings"
 	"testing"
 )
@@ -48,6 +49,26 @@ func TestAnExpiredLineLeavesNoType(t *testing.T) {
 		var got strings.Builder
 		if _, err := c.Export(t.Context(), &got); err != nil || got.String() != want {
 			t.Errorf("two rounds of\n%s\nleave (%v):\n%s", text, err, &got)
+		}
+	}
+}
+
+func TestAnImportGoesOnFromAnyLineAroundAnExpiredOne(t *testing.T) {
+	const text = `{"key":"k","type":"hash","members":[{"name":"a","value":"1"}]}
+{"key":"k","type":"hash","continues":true,"members":[{"name":"b","value":"1"}]}
+{"key":"k","type":"hash","continues":true,"members":[{"name":"c","value":"1"}],"expires_at_ms":1}
+{"key":"k","type":"set","continues":true,"members":[{"name":"d"}]}
+`
+	const want = `{"key":"k","type":"set","members":[{"name":"d"}]}` + "\n"
+	c := oneShard(t)
+	for first := Line(1); first <= 4; first++ {
+		for _, input := range []io.Reader{strings.NewReader(text), io.MultiReader(strings.NewReader(text))} {
+			_, err := c.Import(t.Context(), input, first)
+			must(t, err)
+			var got strings.Builder
+			if _, err := c.Export(t.Context(), &got); err != nil || got.String() != want {
+				t.Errorf("a run from line %d leaves (%v):\n%s", first, err, &got)
+			}
 		}
 	}
 }

@@ -123,7 +123,7 @@ func TestAnImportLooksAheadPastALineOfHomes(t *testing.T) {
 	if !hasCollection(t.Context(), file, 1) {
 		t.Error("it finds no collection")
 	}
-	if !holdbackFor(t.Context(), file, false).mayBeReplaced([]byte("k"), 2) {
+	if !holdbackFor(t.Context(), file, false).mayBeReplaced([]byte("k"), 2, 0) {
 		t.Error("it finds no line that replaces the key")
 	}
 }

@@ -42,7 +42,7 @@ func (r *round) merge(stored keyTypes, distinct bool, held *holdback, now shard.
 			}
 		}
 		switch misfits := row.continues && exists && row.Type != had; {
-		case held.takes(row, r.lines[n], misfits):
+		case held.takes(row, r.lines[n], misfits, now):
 		case misfits:
 			return kept, continuesAnotherType(r.lines[n], row.Key)
 		case !repeated:
