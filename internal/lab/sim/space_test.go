@@ -155,6 +155,22 @@ func TestAFollowerWithoutRoomIsNotFedAsAJoinerInVain(t *testing.T) {
 	`)
 }
 
+func TestAFullFollowerThatHasPausedIsNotFedAsAJoinerInVain(t *testing.T) {
+	tell(t, `
+		cluster nodes=4
+		put k=v => confirmed
+		spend-disk f1
+		bulk one => confirmed
+		bulk two => confirmed
+		put late=v => confirmed
+		advance 1s
+		log f1 => k=v !late=v
+		fill-disk b
+		during 5s size=3
+		log f1 => k=v !late=v
+	`)
+}
+
 func TestFollowersWithoutRoomHoldNoSoundOneBack(t *testing.T) {
 	tell(t, `
 		cluster nodes=6 keep=5

@@ -39,6 +39,9 @@ var nodeCommands = map[string]func(*node){
 	"squeeze-disk": func(n *node) {
 		n.setDisk(wire.DiskStatus{Space: wire.Exhausted, Bytes: 128 << 20, Free: 4 << 20, Spare: 1 << 20})
 	},
+	"spend-disk": func(n *node) { // It is only full, but writing out what the log has will exhaust it.
+		n.setDisk(wire.DiskStatus{Space: wire.Full, Bytes: 128 << 20, Free: 12 << 20, LogLimit: 1, Spare: 1 << 20})
+	},
 	"backlog":     func(n *node) { n.disk.backlogged = true },
 	"free-disk":   func(n *node) { n.setSpace(wire.Ample) },
 	"flush":       func(n *node) { n.disk.flushState() },

@@ -63,7 +63,7 @@ func (s *Set) onAppend(from *peer.Peer, m *wire.Append) {
 		c.Taint(from.ID, "the primary has committed a different entry")
 	}
 	if fit != replica.Matches {
-		if !c.IsMember() && s.host.Disk.Space == wire.Exhausted {
+		if !c.IsMember() && s.host.Disk.Space != wire.Ample {
 			s.acknowledge() // Only that tells of its disk. A primary that can do without it then sends no backlog.
 		}
 		s.reject(from, m)
