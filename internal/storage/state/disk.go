@@ -130,6 +130,7 @@ func newDisk(opts Options, lock *pebble.Lock) *disk {
 	// A run of rows goes to the lowest level even if a file there has keys on both sides of it.
 	d.opts.Experimental.IngestSplit = d.splitting.Load
 	d.opts.EnsureDefaults()
+	d.limitFileSizes()
 	return d
 }
 

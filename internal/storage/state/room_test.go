@@ -174,3 +174,26 @@ func TestUncompactedFlushesGiveTheirSpaceBack(t *testing.T) {
 		reclaimUntil(t, s, freed)
 	}
 }
+
+// The space of a deleted row comes back only with a rewrite of its whole file, and a small disk keeps little room for that.
+func TestCompactionsMakeSmallFilesOnASmallDisk(t *testing.T) {
+	s, err := Open(Options{FS: smallFS{&boundedFS{FS: vfs.NewMem()}}, Dir: testDir})
+	check(t, err)
+	defer s.Close()
+	value := make([]byte, 64<<10)
+	for range 2 {
+		for i := range 96 {
+			rand.Read(value)
+			write(t, s, 0, put(fmt.Sprint(i), string(value)))
+		}
+		check(t, s.Flush())
+	}
+	check(t, s.disk.db.Compact(t.Context(), appendSection(nil, 0, 0), appendSection(nil, 0, endSection), false))
+	levels, err := s.disk.db.SSTables()
+	check(t, err)
+	for _, file := range slices.Concat(levels...) {
+		if file.Size > 2*minPartBytes {
+			t.Errorf("a file has %d KiB", file.Size>>10)
+		}
+	}
+}

@@ -21,8 +21,8 @@ const (
 	bytesPerSync = 512 << 10
 	// trickleBytes does so for a snapshot, which all of a group's nodes finish together.
 	trickleBytes = 128 << 10
-	// A file's space comes back only once all of it is rewritten. So a flush's files
-	// are at most a share of the disk, which the room that a full disk keeps can take.
+	// A file's space comes back only once all of it is rewritten. So the files of flushes and
+	// compactions are at most a share of the disk, which the room that a full disk keeps can take.
 	partsPerDisk = 256
 	minPartBytes = 512 << 10
 )
@@ -56,10 +56,25 @@ func (d *disk) stage() *staging { return &staging{disk: d, kind: volume.Flush} }
 // stageFlush is stage with parts that suit the size of the disk.
 func (d *disk) stageFlush() *staging {
 	f := d.stage()
-	if usage, err := d.fs.GetDiskUsage(d.dir); err == nil {
-		f.partBytes = int(min(max(usage.TotalBytes/partsPerDisk, minPartBytes), math.MaxInt32))
-	}
+	f.partBytes = d.largestFile()
 	return f
+}
+
+// largestFile returns the size at which a file must end on this disk.
+func (d *disk) largestFile() int {
+	usage, err := d.fs.GetDiskUsage(d.dir)
+	if err != nil || usage.TotalBytes == 0 {
+		return math.MaxInt32
+	}
+	return int(min(max(usage.TotalBytes/partsPerDisk, minPartBytes), math.MaxInt32))
+}
+
+// limitFileSizes applies largestFile to compactions. Pebble takes their sizes only when it opens.
+func (d *disk) limitFileSizes() {
+	largest := int64(d.largestFile())
+	for level, size := range d.opts.TargetFileSizes {
+		d.opts.TargetFileSizes[level] = min(size, largest)
+	}
 }
 
 func (f *staging) ready() bool {
