@@ -14,6 +14,7 @@ A bound now names only a member that the set still has. Every removal passes `ch
 | Take the first remaining member at a trim only | That member stays after a `ZREM`. |
 | **Move the bound whenever its member goes** | Chosen. The format is the same, and the last release reads these bounds correctly. |
 
-It costs one more seek for each trim or pop, which was not measured. A bound that an earlier release stored stays until the set's next write. One that it took from an added member stays until the next trim.
+It costs one more seek for each trim or pop, which was not measured. A bound that an earlier release stored stays until the set's next write. A floor that it took from an added member has today's form, and at first stayed until the next trim.
+So each write now looks up the members that the set's bounds name, which is up to two more reads of a set that has been trimmed. Moving the floor in every write worked too, but took a seek for each.
 
-Tests: `TestAHeadNamesNoRemovedMember` and `TestAWriteReplacesBoundsThatAnEarlierReleaseTookFromRemovedMembers`.
+Tests: `TestAHeadNamesNoRemovedMember`, `TestAWriteReplacesBoundsThatAnEarlierReleaseTookFromRemovedMembers` and `TestAWriteReplacesAFloorThatAnEarlierReleaseTookFromAnAddedMember`.

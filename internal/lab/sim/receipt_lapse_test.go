@@ -15,19 +15,43 @@ import (
 func shardWithAReply(t *testing.T) (c *cluster, id shard.ID, primary shard.NodeID) {
 	c, id = restingStory(t)
 	primary = c.byID["a"].process.core.Config(id).Primary().Node
-	c.attempt(c.newWrite(id, shard.Op{Kind: shard.OpIncrement, Key: []byte("k"), Number: 4711}), c.byID[primary], localDelay, func(syncset.Result) {})
+	increment(c, id, primary)
 	return c, id, primary
+}
+
+func increment(c *cluster, id shard.ID, primary shard.NodeID) {
+	c.attempt(c.newWrite(id, shard.Op{Kind: shard.OpIncrement, Key: []byte("k"), Number: 4711}), c.byID[primary], localDelay, func(syncset.Result) {})
+}
+
+// watchLastReply returns a check that a node's disk still has the reply to a shard's last write.
+func watchLastReply(n *node, id shard.ID) (kept func() bool) {
+	reply := n.disk.states[id].receipt
+	return func() bool {
+		return slices.ContainsFunc(n.disk.states[id].receipts(), func(r shard.Receipt) bool { return bytes.Equal(r.Outcome, reply.Outcome) })
+	}
+}
+
+func TestALaterReplyDoesNotProlongAnEarlierOne(t *testing.T) {
+	c, id, primary := shardWithAReply(t)
+	c.advance(time.Second)
+	earlier := watchLastReply(c.byID[primary], id)
+	c.advance(170 * time.Second)
+	increment(c, id, primary)
+	c.advance(time.Second)
+	later := watchLastReply(c.byID[primary], id)
+	if c.advance(40 * time.Second); earlier() || !later() {
+		t.Errorf("after three and a half minutes, the first reply is kept: %t, and the second: %t", earlier(), later())
+	}
+	if c.advance(150 * time.Second); later() {
+		t.Error("the second reply outlasts its time")
+	}
 }
 
 func TestAReplyLeavesWithinTheShortestTimeForErasure(t *testing.T) {
 	bug := knownbug.Always(t, "short-erasure-keeps-replies", "still have the increment's reply")
 	c, id, primary := shardWithAReply(t)
 	c.advance(time.Second)
-	state := func() *image { return c.byID[primary].disk.states[id] }
-	reply := state().receipt
-	kept := func() bool {
-		return slices.ContainsFunc(state().receipts(), func(r shard.Receipt) bool { return bytes.Equal(r.Outcome, reply.Outcome) })
-	}
+	kept := watchLastReply(c.byID[primary], id)
 	c.writeOnce(id, primary, shard.Op{Value: []byte("new")})
 	if c.advance(10 * time.Second); kept() {
 		bug.Error("the copies still have the increment's reply, 10 s after its value was overwritten")

@@ -15,13 +15,13 @@ func (c *collection) vacate(place []byte) {
 	c.loose.ceiling = c.loose.ceiling || bytes.HasPrefix(c.ceiling, place)
 }
 
-// tighten moves each loose bound to the nearest member. Those that a trim by an earlier release
-// has stored are loose too, and have the opposite form.
+// tighten moves each loose bound to the nearest member. Those that an earlier release has stored may be
+// loose too, which only a look for their members can tell.
 func (c *collection) tighten() {
-	if c.loose.floor || isJustAbove(c.floor) {
+	if c.loose.floor || len(c.floor) > 0 && !c.isTaken(c.floor) {
 		c.floor = c.firstPlace(forward)
 	}
-	if c.loose.ceiling || len(c.ceiling) > 0 && !isJustAbove(c.ceiling) {
+	if c.loose.ceiling || len(c.ceiling) > 0 && !c.isJustAboveAMember(c.ceiling) {
 		if c.ceiling = c.firstPlace(backward); c.ceiling != nil {
 			c.ceiling = justAbove(c.ceiling)
 		}
@@ -29,7 +29,22 @@ func (c *collection) tighten() {
 	c.loose = looseBounds{}
 }
 
-func isJustAbove(bound []byte) bool { return len(bound) > 0 && bound[len(bound)-1] == 0 }
+func (c *collection) isJustAboveAMember(bound []byte) bool {
+	place, above := bytes.CutSuffix(bound, []byte{0})
+	return above && c.isTaken(place)
+}
+
+// isTaken reports that a member has this place. Like firstPlace, it is not charged.
+func (c *collection) isTaken(place []byte) (taken bool) {
+	if c.runner.Stopped() || len(place) < scoreBytes {
+		return false
+	}
+	c.runner.aside(1, func() {
+		score, found := c.get(place[scoreBytes:])
+		taken = found && bytes.Equal(score, place[:scoreBytes])
+	})
+	return taken
+}
 
 // firstPlace takes one visit, which is not charged, so that a trim may still remove as many members as a write may visit.
 func (c *collection) firstPlace(d direction) (place []byte) {

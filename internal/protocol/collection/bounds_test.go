@@ -63,7 +63,8 @@ func TestAHeadNamesNoRemovedMember(t *testing.T) {
 	}
 }
 
-func TestAWriteReplacesBoundsThatAnEarlierReleaseTookFromRemovedMembers(t *testing.T) {
+// withEarlierBounds returns a set that has lost its first and last members, and whose bounds were made from their places.
+func withEarlierBounds(bounds func(lowest, highest []byte) (floor, ceiling []byte)) shrinking {
 	m := shrinking{newMemory()}
 	for i := range 200 {
 		m.do("ZADD z 1 member%04d", i)
@@ -74,11 +75,23 @@ func TestAWriteReplacesBoundsThatAnEarlierReleaseTookFromRemovedMembers(t *testi
 		score = itemOf(name, value).value
 		return false
 	})
-	floor, ceiling := justAbove(item{[]byte("member0000"), score}.place()), item{[]byte("member0199"), score}.place()
+	floor, ceiling := bounds(item{[]byte("member0000"), score}.place(), item{[]byte("member0199"), score}.place())
 	row := m.rows["z"]
-	_, bounds := cutCount(row.Value)
-	row.Value = appendBytes(appendBytes(row.Value[:len(row.Value)-len(bounds)], floor), ceiling)
+	_, old := cutCount(row.Value)
+	row.Value = appendBytes(appendBytes(row.Value[:len(row.Value)-len(old)], floor), ceiling)
 	m.rows["z"] = row
+	return m
+}
+
+func TestAWriteReplacesBoundsThatAnEarlierReleaseTookFromRemovedMembers(t *testing.T) {
+	m := withEarlierBounds(func(lowest, highest []byte) ([]byte, []byte) { return justAbove(lowest), highest })
+	m.do("ZREM z member0100")
+	m.checkHead(t, "a write")
+}
+
+// An earlier release made an added member the floor, and left it there when the member was removed.
+func TestAWriteReplacesAFloorThatAnEarlierReleaseTookFromAnAddedMember(t *testing.T) {
+	m := withEarlierBounds(func(lowest, _ []byte) ([]byte, []byte) { return lowest, nil })
 	m.do("ZREM z member0100")
 	m.checkHead(t, "a write")
 }

@@ -28,8 +28,8 @@ type receipts struct {
 	addedAt shard.Instant
 	// older has the ids that the buckets lack, until the whole index takes this one's place. See index.go.
 	older sieve
-	// dataUntil is the last time at which the shard must remember a receipt that holds data, or zero. See lapse.go.
-	dataUntil shard.LogTime
+	// lapses is for the receipts that hold data.
+	lapses lapses
 }
 
 type bucket struct {
@@ -58,14 +58,12 @@ func splitID(id shard.RequestID) (shard.RequestID, int16) {
 
 // add returns about how much memory the receipt takes.
 func (r *receipts) add(receipt shard.Receipt, now shard.Instant) int {
-	if receipt.Time > r.dataUntil {
-		r.dataUntil = 0
-	}
+	r.lapses.pass(receipt.Time)
 	if receipt.Request == (shard.RequestID{}) {
 		return 0
 	}
 	if receipt.Outcome.HoldsData() {
-		r.dataUntil = receipt.Time + shard.RequestMemory
+		r.lapses.add(receipt.Time + shard.RequestMemory)
 	}
 	r.addedAt = now
 	b := r.bucketFor(receipt)

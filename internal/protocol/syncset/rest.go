@@ -106,7 +106,7 @@ func (s *Set) doChores() bool {
 	if unwitnessed {
 		p.tickWatermark()
 	}
-	return unwitnessed || s.chores.receiptBytes > 0 || s.chores.expiry != 0 || p != nil && s.receipts != nil && s.receipts.dataUntil != 0
+	return unwitnessed || s.chores.receiptBytes > 0 || s.chores.expiry != 0 || p != nil && s.receipts != nil && len(s.receipts.lapses) > 0
 }
 
 func (s *Set) countRestingReceipts(bytes int) {
