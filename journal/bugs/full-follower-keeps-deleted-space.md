@@ -1,6 +1,6 @@
 # A full follower took the deletes and still did not get their space back
 
-Status: open with many shards.
+Status: open with hundreds of shards.
 
 **Found by** the tester of [the fix for full followers](k25-full-follower-misses-deletes.md), of which it is what is left.
 
@@ -35,7 +35,7 @@ Those followers took most of the test's 40 s, since all shards tried a patch in 
 
 None of those runs stuck. The last known way was that a rewrite [spent the room](reserve-spent-before-deletes.md) before the deletes came. With the reserve that covers it, none of 11 runs on three busy cores did.
 
-**What is left.** Those runs had 16 shards. With 86, on two cores, the follower was still full and stale 40 s after the deletes in 2 runs of 11. The others served within 7 s.
+**More shards.** Those runs had 16 shards. With 86, on two cores, the follower was still full and stale 40 s after the deletes in 2 runs of 11. The others served within 7 s.
 In one of the two it had 0.75 MiB free, which is just what a patch must leave. In the other it had 1 MiB, which is what a compaction must leave, and 78 of its shards were stale. Their logs show nearly all patches failing within a second, for lack of room.
 
 By the code, the reserve file grows only while the disk is not full, and is not made again once a compaction has asked for it. A follower goes on taking puts after that, so it lacks the reserve that a member has.
@@ -43,7 +43,21 @@ Rewrites that free nothing then take the disk down to their limit. A few patches
 
 One attempt took the failed patches for the cause, since each is followed by a rest of over a minute. It gave such a shard a random rest that a success could end. The follower then stuck in 4 runs of 12, each time at the patches' limit, so it was not kept.
 A second counted the missing reserve in the limit at which the disk is exhausted, so that the feed paused sooner. It stuck in 4 runs of 21, again with under 1 MiB free, and was not kept either.
-Still to try: keep part of the last room from compactions until deletes have come, and make their files smaller on a small disk. The stuck follower had several of 4 MiB.
 
-**Tests.** `TestUncompactedFlushesGiveTheirSpaceBack` and `TestAFullFollowerOfManyShardsGivesItsSpaceBack`.
-`TestACompactionFitsWhereAPatchStops` is expected to fail. It shows only the two limits, and the second test with 86 shards shows the whole.
+The stuck follower had several files of 4 MiB, so two more fixes were built. These runs were on three busy cores, and the follower started on its small disk. In some, the deletes waited 8 s, or left 25 MB.
+
+| Version | Stuck with 86 shards | Longest of the other runs | Stuck with 256 shards |
+|---|---|---|---|
+| Unchanged | 4 runs of 20 | 13.3 s | 4 of 12 |
+| Compactions too end a file at a 256th of the disk | 0 of 20 | 3.4 s | 2 of 24 |
+| The same, and only a rewrite of deletes may take the last 3 MiB | 0 of 20 | 7.9 s | not run |
+| As the last, and that rewrite may go down to the patches' limit | 0 of 6 | 0.9 s | not run |
+
+The small files were kept. They change nothing on a disk of 32 GiB or more, and a node reads the size of its disk for them only when it starts.
+The other two gained nothing more. On a large disk they would also take 16 MiB from the reserve that [lets a rewrite finish](reserve-spent-before-deletes.md).
+
+**What is left.** The two runs that stuck with small files did so in another way: the follower had taken more than its flush could write. One cause of that [is fixed](full-joiner-is-sent-its-backlog.md), but a joiner that its primary needs is still fed whatever its room.
+A patch may also still take the room that a compaction needs, although no run with small files stuck there. Files that an earlier release has made stay large until they are rewritten.
+
+**Tests.** `TestUncompactedFlushesGiveTheirSpaceBack`, `TestCompactionsMakeSmallFilesOnASmallDisk` and `TestAFullFollowerOfManyShardsGivesItsSpaceBack`.
+`TestACompactionFitsWhereAPatchStops` is expected to fail. It shows only the two limits.
