@@ -219,3 +219,26 @@ func TestAMemberThatWasAwayRecoversBesideLongerLogsThatAreNotIntact(t *testing.T
 		get primary k 0s         => new
 	`)
 }
+
+// The primary logs other writes where c has one that it has forgotten, so nobody can fetch that any more.
+func TestAResumedPrimaryGoesOnBesideAMemberThatIsAhead(t *testing.T) {
+	tellOfBug(t, "resumed-primary-forks-its-log", `
+		cluster
+		put k=old                => confirmed
+		advance 2s
+		backup a
+		mute a b
+		put k=new                => pending
+		crash c
+		restart-store
+		rewind a
+		was-away a
+		mend
+		load 100ms
+		advance 3s
+		drop a,b c Append
+		start c
+		advance 3s
+		mend
+	`, "within 10s writable=yes", "rescue careless => promoted \n within 10s writable=yes \n rescue => declined")
+}
