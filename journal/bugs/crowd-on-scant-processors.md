@@ -17,4 +17,17 @@ The test was an ordinary one, and has been demoted with its load and limits unch
 
 Since nodes [take turns](../full-machines.md), the test has passed five times in five. While the hypervisor took a third of the time, the same load had 1 to 4% of its writes late or shed with no fault, so the test stays marked.
 
+**A trial of both savings.** A client waited 2 s, and not 0.5 s, before it asked a forwarder again that had not called itself cut off. A read opened no other connection for 1 s while its first was shaking hands.
+The test passed as written, so a copy offered more. The builds alternated on the same processors of a busy host.
+
+| Writes a second, and as many reads | Build | Dials as the crowd arrived | Questions after that | Writes in time, in the 5 s after the stop | In the next 3 s |
+|---|---|---|---|---|---|
+| 4,000 | As it is | 1,213 to 1,326 | 2,692 to 4,119 | 93%, 91%, 96%, 98% | 100% in all |
+| 4,000 | The trial | 1,200 to 1,405 | 867 to 1,889 | 79%, 47%, 100%, 99% | 100% in all |
+| 5,500 | As it is | 1,365, 1,559 | 3,492, 2,704 | 98%, 100% | 100%, 100% |
+| 5,500 | The trial | 1,362, 1,366 | 2,016, 2,577 | 95%, 3% | 99%, 38% |
+
+The dials did not fall, so the first read's hedge does not seem to cause them. The questions did, but they are only 2 to 4% of the requests here, and writes came back no sooner. A client would also learn up to 1.5 s later that its forwarder is cut off. Neither change was kept.
+The host's speed matters more than either: at a busier moment, the unchanged build shed 23% of 5,000 writes a second before any fault.
+
 **Test.** `TestCrowdIsServedOnScantProcessorsAfterThePrimaryStops` is expected to fail, and shows it in some runs. So does the calm time of `TestCrowdIsServedAfterAllMembersStop`.

@@ -43,4 +43,20 @@ One rule does help: new writes now [go before the backlog](../after-an-outage.md
 
 Most of the rest was [threads that interrupted each other](../full-machines.md). Since nodes take turns, the test has passed five times in five, with every write in time. It stays marked, because on a much slower machine the usual load would not fit.
 
+## Two more trials
+
+As written, the test showed the bug in one run of four, with 57% of the writes in time. So the trials ran a copy with 2,800 writes a second, and as many reads. The builds alternated on the same processors of a busy host.
+Two runs are left out, since writes went on during their stop.
+
+| Build | Writes in time, 5 s after the stop | Writes shed in those 5 s | Clients' questions to forwarders |
+|---|---|---|---|
+| As it is | 100%, 88.0%, 99.2%, 98.9% | 0, 1,020, 1,636, 726 | 3,900 to 6,200 |
+| A client [asks its forwarder less often](crowd-on-scant-processors.md) | 99.2%, 99.9%, 100% | 732, 489, 1,535 | 2,100 to 2,400 |
+| The backlog yields more to new writes | 100%, 100%, 100% | 304, 176, 0 | 5,700 to 6,200 |
+
+The first change is within the spread of the runs. In the second, a late write earned no room once it had queued for 200 ms, where it now earns at least a quarter of a place. It was forced out with 2 s left, and not 4 s.
+
+That helps new writes, and the late ones pay for it. In one run of each build at 3,500 writes a second, the median write from the stop took 10.3 s against 7.9 s, and the slowest 11.1 s against 8.8 s. It then also shed more, 2,855 writes against 1,054.
+It fails `TestAFailoversWritesWaitLittleLongerThanItLasted` and `TestArrearsLeaveAsFastAsThePrimaryHasRoom` too. So it would trade a few slow seconds for writes that wait over 10 s, and neither change was kept.
+
 `TestCrowdIsServedAfterAllMembersStop` is marked as expected to fail.
