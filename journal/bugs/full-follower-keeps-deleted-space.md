@@ -51,13 +51,14 @@ The stuck follower had several files of 4 MiB, so two more fixes were built. The
 | Unchanged | 4 runs of 20 | 13.3 s | 4 of 12 |
 | Compactions too end a file at a 256th of the disk | 0 of 20 | 3.4 s | 2 of 24 |
 | The same, and only a rewrite of deletes may take the last 3 MiB | 0 of 20 | 7.9 s | not run |
-| As the last, and that rewrite may go down to the patches' limit | 0 of 6 | 0.9 s | not run |
+| As the last, and that rewrite may go down to the patches' limit | 0 of 6 | 0.9 s | 0 of 12 |
 
 The small files were kept. They change nothing on a disk of 32 GiB or more, and a node reads the size of its disk for them only when it starts.
-The other two gained nothing more. On a large disk they would also take 16 MiB from the reserve that [lets a rewrite finish](reserve-spent-before-deletes.md).
+So few runs cannot show that the other two gain more. As built, they would on a large disk take 16 MiB from the reserve that [lets a rewrite finish](reserve-spent-before-deletes.md).
 
 **What is left.** The two runs that stuck with small files did so in another way: the follower had taken more than its flush could write. One cause of that [is fixed](full-joiner-is-sent-its-backlog.md), but a joiner that its primary needs is still fed whatever its room.
-A patch may also still take the room that a compaction needs, although no run with small files stuck there. Files that an earlier release has made stay large until they are rewritten.
+With that fix, 1 run of 12 with 256 shards still stuck, and in the old way: patches had taken the room that a compaction needs.
+Still to try: the table's last version in many more runs, with a reserve that is larger by the room that it keeps. Files that an earlier release has made stay large until they are rewritten.
 
 **Tests.** `TestUncompactedFlushesGiveTheirSpaceBack`, `TestCompactionsMakeSmallFilesOnASmallDisk` and `TestAFullFollowerOfManyShardsGivesItsSpaceBack`.
 `TestACompactionFitsWhereAPatchStops` is expected to fail. It shows only the two limits.
