@@ -1,11 +1,15 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
@@ -36,6 +40,10 @@ func TestARemovedNodeGivesNoTagsFromBeforeARestore(t *testing.T) {
 		next.Nodes[0], next.Nodes[1] = next.Nodes[1], away
 	}
 	away.Kill()
+	twin := next.Nodes[0]
+	twinsFile := filepath.Join(twin.Dir, "layout")
+	oldLayout, err := os.ReadFile(twinsFile)
+	next.check(err)
 	remove := newRootCommand()
 	remove.SetArgs([]string{"remove", string(away.ID), "--control", next.ControlAddrs[0]})
 	remove.SetOut(t.Output())
@@ -62,7 +70,6 @@ func TestARemovedNodeGivesNoTagsFromBeforeARestore(t *testing.T) {
 		t.Errorf("a Go client got the tag %s, and not %s", got, want)
 	}
 
-	bug := knownbug.Always(t, "lone-node-gives-old-home-tags", "from before the restore")
 	for _, n := range next.Nodes {
 		n.Kill()
 	}
@@ -71,9 +78,24 @@ func TestARemovedNodeGivesNoTagsFromBeforeARestore(t *testing.T) {
 		conn, err := net.Dial("tcp", away.RESP)
 		return err == nil && conn.Close() == nil
 	})
-	if next.await("it gives a tag alone", givesTag); got == given {
-		bug.Errorf("with no other node, it gave the tag %s from before the restore", got)
+	if givesTag() {
+		t.Errorf("with no other node, it gave a Redis client the tag %s", got)
+	}
+	brief, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if alone, err := cascade.Dial(brief, away.Addr, cascade.Options{}); err == nil {
+		defer alone.Close()
+		if got, err := alone.Tag(brief, "r1", id); err == nil {
+			t.Errorf("with no other node, it gave a Go client the tag %s", got)
+		}
+	}
+
+	bug := knownbug.Always(t, "two-nodes-give-old-home-tags", "from before the restore")
+	next.check(os.WriteFile(twinsFile, oldLayout, 0o600)) // As if it had missed the restore too.
+	next.check(twin.Restart())
+	if next.await("it gives a tag beside that node", givesTag); got == given {
+		bug.Errorf("it gave the tag %s from before the restore", got)
 	} else if got != want {
-		t.Errorf("with no other node, it gave the tag %s, which no cluster has given", got)
+		t.Errorf("it gave the tag %s, which no cluster has given", got)
 	}
 }

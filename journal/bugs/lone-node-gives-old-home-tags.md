@@ -1,14 +1,15 @@
-# A node that has missed a restore, and reaches no other, gives the old tags
+# A node that had missed a restore, and reached no other, gave the old tags
 
-Status: open.
+Status: fixed, but for [two such nodes](two-nodes-give-old-home-tags.md).
 
-**Found by** a reading of [the fix for old tags](old-home-tags.md), of which it is what is left, and then shown on real processes.
+**Found by** a reading of [the fix for old tags](old-home-tags.md), of which it was what is left, and then shown on real processes in eleven runs of eleven.
 
-**How it shows.** A node is removed while it is down, and a restore then replaces the cluster's homes. The node starts again, and reaches neither the control store nor a node that knows of the restore. `CS.TAG` gives the tag from before the restore, and a program that keeps it misses that user's rows.
+**How it showed.** A node was removed while it was down, and a restore then replaced the cluster's homes. The node started again, and reached neither the control store nor another node. `CS.TAG` gave the tag from before the restore, and a program that keeps it misses that user's rows.
 
-**Cause.** The node checks its saved homes with whichever node answers, and that can be itself.
+**Cause.** The node checked its saved homes with whichever node answered, and the router's last resort is the node itself. It then never asked again. If nobody answered in a second, it vouched for those homes to Go clients all the same.
 
-**Why it stays.** Its folder is that of a node which has missed nothing, and that one is promised to restart and serve without the control store. Refusing tags until another node has answered would close the case of a lone node, but not that of two which have both missed the restore. It has not been tried.
-Empty the folders of removed nodes before a restore.
+**Fix.** Its own answer does not count. Until another node or the store has answered, it refuses tags, and refuses to tell a client that its layout is current.
 
-**Test.** The end of `TestARemovedNodeGivesNoTagsFromBeforeARestore` is expected to fail.
+**Cost.** A node that starts without the store gives no tag until it reaches a node that holds shard 0. Each client's check of its layout can wait a second there meanwhile.
+
+**Test.** `TestARemovedNodeGivesNoTagsFromBeforeARestore`.

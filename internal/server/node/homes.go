@@ -33,6 +33,9 @@ func (n *node) checkHomes(ctx context.Context, plan route.Plan) *route.Error {
 	if result.Err != nil {
 		return result.Err
 	}
+	if result.Node == n.ID { // The router's last resort.
+		return &route.Error{Refusal: *wire.Refuse(wire.Unavailable, "%s has heard neither the control store nor another node, so a restore may have replaced its homes", n.ID)}
+	}
 	if err := json.Unmarshal(result.Response.Document, other); err != nil {
 		return &route.Error{Refusal: *wire.Refuse(wire.Unavailable, "cannot read the layout of %s: %v", result.Node, err)}
 	}
@@ -56,9 +59,12 @@ func (n *node) describeLayout() ([]byte, error) {
 	return n.encodeLayout()
 }
 
-// revise answers a client that checks its layout, and with it its homes. If no other node answers in time, this one goes by its own.
+// revise answers a client that checks its layout, and with it its homes.
 func (n *node) revise(have shard.LayoutVersion, out *wire.Response, awaitTurn func()) error {
-	_ = n.checkHomes(context.Background(), route.Plan{Timeout: checkHomesTimeout})
+	if err := n.checkHomes(context.Background(), route.Plan{Timeout: checkHomesTimeout}); err != nil {
+		out.Refusal = *wire.Refuse(wire.Unavailable, "cannot check its homes: %s", err.Reason)
+		return nil
+	}
 	if other := n.retaggedLayout(); other != nil && have < other.Version {
 		out.Refusal = *wire.Refuse(wire.Trimmed, "a restore has replaced the homes of layout %d", have)
 		return nil
