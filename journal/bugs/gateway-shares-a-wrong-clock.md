@@ -1,14 +1,15 @@
-# A gateway that shares a node's wrong clock gives a wrong `TTL`
+# A gateway that shared a node's wrong clock gave a wrong `TTL`
 
-Status: open.
+Status: fixed from feature level 4, but for [a primary that does not answer](gateway-in-doubt-guesses-the-time.md).
 
-**Found by** a reading of [the fix for a gateway's time](gateway-takes-one-wrong-clock.md), of which it is what is left, and then shown with real nodes.
+**Found by** a reading of [the fix for a gateway's time](gateway-takes-one-wrong-clock.md), of which it was what is left, and then shown with real nodes.
 
-**How it shows.** Of three hosts, one is down, and another restarts with its clock an hour ahead. A gateway whose own clock has the same error, as on that machine, can give a `TTL` that is an hour short. The key keeps its life.
-By the code, so can any gateway whose primary does not answer.
+**How it showed.** Of three hosts, one was down, and another restarted with its clock an hour ahead. Of 24 gateways whose own clock had the same error, as on that machine, 19 gave a `TTL` that was an hour short. The key kept its life.
 
-**Cause.** A node with no agreed time tells the latest that it allows for. The gateway doubts that only if its own clock disagrees.
+**Cause.** A node with no agreed time tells the latest that it allows for. The gateway doubted that only if its own clock disagreed.
 
-**No fix has been tried.** From feature level 4, the gateway could ask for `AgreedTime`, and doubt its time while that is refused.
+**Fix.** The gateway also asks the node that told the time for `AgreedTime`. Unless the last such answer fits, it doubts its time, and asks the primary as before. It does not let the router look for a node that answers, since a refusal would then count against the node that serves its reads.
 
-**Test.** `TestAGatewayThatSharesAWrongClockDistortsNoLifetime` is expected to fail, and shows it if a gateway draws that node.
+**Cost.** Up to two more small requests a second from each gateway. A `TTL` in its first moments asks the primary.
+
+**Test.** `TestAGatewayThatSharesAWrongClockDistortsNoLifetime`.

@@ -1,6 +1,6 @@
 # A gateway took one node's wrong clock for the cluster's
 
-Status: fixed, but for [a gateway with the same wrong clock](gateway-shares-a-wrong-clock.md).
+Status: fixed, but for [a primary that does not answer](gateway-in-doubt-guesses-the-time.md).
 
 **Found by** the tester of recorded histories, on real processes.
 
@@ -12,6 +12,6 @@ Status: fixed, but for [a gateway with the same wrong clock](gateway-shares-a-wr
 
 **Cost.** While the two disagree, `TTL` costs a gateway about one request to a primary a second.
 
-**What is left.** It still goes by the told time if the primary does not answer, or if it runs on the machine whose clock is wrong.
+**What is left.** It still goes by the told time if the primary does not answer. [A gateway with the same wrong clock](gateway-shares-a-wrong-clock.md) was fixed later.
 
 **Test.** `TestOneNodesWrongClockDistortsNoLifetime`.

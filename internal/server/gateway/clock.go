@@ -23,6 +23,10 @@ type clusterClock struct {
 
 	last   atomic.Pointer[reading]
 	wanted chan struct{}
+
+	level      func() shard.Level
+	tellers    chan shard.NodeID              // Nodes that have just told the time.
+	agreedLead atomic.Pointer[shard.WallTime] // As reading.lead, by the last time that two hosts had shown.
 }
 
 // reading is what the nodes' answers have shown so far.
@@ -35,7 +39,10 @@ type reading struct {
 
 func newClusterClock(router *route.Router) *clusterClock {
 	shards := router.Layout().Shards()
-	return &clusterClock{router: router, shards: shards, shard: shard.ID(rand.N(shards)), wanted: make(chan struct{}, 1)}
+	return &clusterClock{
+		router: router, shards: shards, shard: shard.ID(rand.N(shards)), wanted: make(chan struct{}, 1),
+		level: func() shard.Level { return router.Layout().Level }, tellers: make(chan shard.NodeID, 1),
+	}
 }
 
 func millis(at shard.Instant) shard.WallTime { return shard.WallTime(time.Duration(at).Milliseconds()) }
@@ -53,7 +60,31 @@ func (c *clusterClock) read(ctx context.Context) error {
 	if last != nil {
 		close(last.replaced)
 	}
+	select {
+	case c.tellers <- result.Node:
+	default:
+	}
 	return nil
+}
+
+// confirm asks the nodes that tell the time for one that another host has shown too. It has its own
+// goroutine, so that it delays no reading, and asks only that node, so that a refusal moves no reads.
+func (c *clusterClock) confirm(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case teller := <-c.tellers:
+			if c.level() < shard.Level4 {
+				continue
+			}
+			asked := clock.Now()
+			if result := c.router.Do(ctx, &wire.Request{Verb: wire.AgreedTime}, route.Plan{Node: teller, Timeout: clockTimeout}); result.Err == nil {
+				c.agreedLead.Store(new(result.Response.Wall - millis(asked)))
+			}
+			_ = clock.Sleep(ctx, readClockEvery) // Writes can ask for readings far more often.
+		}
+	}
 }
 
 // next takes the time that a node told between two instants. The receiver may be nil.
@@ -111,10 +142,17 @@ func (c *clusterClock) timeOfDay() walltime.Span {
 	return walltime.Exactly(millis(clock.Now()) + c.last.Load().lead)
 }
 
-// disputed reports that this machine's wall clock disagrees. A node that has no agreed time tells its latest, which may be wrong.
+// disputed reports that the time may be wrong, since a node that has no agreed time tells its latest.
+// This machine's wall clock can show that, but may share the error. So the time must also fit an agreed one.
 func (c *clusterClock) disputed() bool {
-	gap := c.timeOfDay().Latest - clock.Wall()
-	return max(gap, -gap) > shard.WallTime(walltime.Tolerance.Milliseconds())
+	differ := func(a, b shard.WallTime) bool {
+		return max(a-b, b-a) > shard.WallTime(walltime.Tolerance.Milliseconds())
+	}
+	if differ(c.timeOfDay().Latest, clock.Wall()) {
+		return true
+	}
+	agreed := c.agreedLead.Load()
+	return c.level() >= shard.Level4 && (agreed == nil || differ(c.last.Load().lead, *agreed))
 }
 
 // silence returns for how long no node has told the time.

@@ -108,6 +108,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	}
 	defer router.Close()
 	go clock.follow(running)
+	go clock.confirm(running)
 	if where.Region = router.Region(); o.HTTPListen != "" {
 		g.touch.router, g.touch.layout, g.touch.region = router, router.Layout, where.Region
 		go g.touch.follow(running)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
 )
 
@@ -26,44 +28,65 @@ func TestOneNodesWrongClockDistortsNoLifetime(t *testing.T) {
 	for range 8 { // Each draws the node that it asks.
 		c := redis.NewClient(&redis.Options{Addr: start(t, Options{Seeds: []string{wrong.Addr}}).Addr})
 		defer c.Close()
-		eventually(t, "TTL was right", func() bool { return (c.TTL(t.Context(), "k").Val() - life).Abs() < 10*time.Minute })
+		eventually(t, "TTL was right", func() bool { return near(c.TTL(t.Context(), "k").Val(), life) })
 	}
 }
 
-func TestAGatewayThatSharesAWrongClockDistortsNoLifetime(t *testing.T) {
-	bug := knownbug.Sometimes(t, "gateway-shares-a-wrong-clock", "an hour short")
+// The life of the key in shareAWrongClock, and how far the wrong clocks are ahead.
+const sharedLife, sharedError = 3 * time.Hour, time.Hour
+
+func near(got, want time.Duration) bool { return (got - want).Abs() < 10*time.Minute }
+
+// shareAWrongClock returns the primary, and clients of gateways whose clock is as wrong as that of the only other node.
+func shareAWrongClock(t *testing.T) (_ *devcluster.Node, clients []*redis.Client) {
 	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1, Faults: true})
-	// The cluster's clocks go back, so that this process's is the wrong one.
-	const life, behind = 3 * time.Hour, time.Hour
-	for _, n := range cluster.Nodes {
-		if err := n.SetFaults(fault.Rules{WallOffset: -behind}); err != nil {
+	for _, n := range cluster.Nodes { // So that this process's clock is the wrong one.
+		if err := n.SetFaults(fault.Rules{WallOffset: -sharedError}); err != nil {
 			t.Fatal(err)
 		}
 	}
 	primary := redis.NewClient(&redis.Options{Addr: cluster.Nodes[0].RESP})
 	defer primary.Close()
-	near := func(got, want time.Duration) bool { return (got - want).Abs() < 10*time.Minute }
 	eventually(t, "a key got its life by those clocks", func() bool {
-		err := primary.Set(t.Context(), "k", "v", life).Err()
+		err := primary.Set(t.Context(), "k", "v", sharedLife).Err()
 		end := time.Unix(0, int64(primary.ExpireTime(t.Context(), "k").Val()))
-		return err == nil && near(time.Until(end), life-behind)
+		return err == nil && near(time.Until(end), sharedLife-sharedError)
 	})
 	wrong := restartBesideOneHost(t, cluster, fault.Rules{})
 	for range 8 { // Each draws the node that it asks.
-		c := redis.NewClient(&redis.Options{Addr: start(t, Options{Seeds: []string{wrong.Addr}}).Addr})
-		defer c.Close()
-		var left time.Duration
-		eventually(t, "TTL was answered", func() bool {
-			answer := c.TTL(t.Context(), "k")
-			left = answer.Val()
-			return answer.Err() == nil
-		})
-		if near(left, life-behind) {
-			bug.Errorf("TTL gave %v, which is an hour short", left)
-		} else if !near(left, life) {
-			t.Errorf("TTL gave %v", left)
-		}
+		c := redis.NewClient(&redis.Options{Addr: start(t, Options{Seeds: []string{wrong.Addr}, MaxAge: shard.MaxAge}).Addr})
+		t.Cleanup(func() { c.Close() })
+		clients = append(clients, c)
 	}
+	return cluster.Nodes[0], clients
+}
+
+func TestAGatewayThatSharesAWrongClockDistortsNoLifetime(t *testing.T) {
+	_, clients := shareAWrongClock(t)
+	for _, c := range clients {
+		eventually(t, "TTL was right", func() bool { return near(c.TTL(t.Context(), "k").Val(), sharedLife) })
+	}
+}
+
+func TestAGatewayInDoubtDistortsNoLifetimeWhileThePrimaryIsSilent(t *testing.T) {
+	bug := knownbug.Sometimes(t, "gateway-in-doubt-guesses-the-time", "an hour short")
+	primary, clients := shareAWrongClock(t)
+	for _, c := range clients {
+		eventually(t, "the key was read", func() bool { return c.Get(t.Context(), "k").Err() == nil })
+	}
+	primary.Pause()
+	defer primary.Resume()
+	var asking sync.WaitGroup
+	for _, c := range clients {
+		asking.Go(func() {
+			if left, err := c.TTL(t.Context(), "k").Result(); err == nil && near(left, sharedLife-sharedError) {
+				bug.Errorf("TTL gave %v, which is an hour short", left)
+			} else if err == nil && !near(left, sharedLife) {
+				t.Errorf("TTL gave %v", left)
+			}
+		})
+	}
+	asking.Wait()
 }
 
 // restartBesideOneHost kills the third node, and returns the second once it is a member again under the given rules.
