@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -70,25 +71,7 @@ func TestARemovedNodeGivesNoTagsFromBeforeARestore(t *testing.T) {
 		t.Errorf("a Go client got the tag %s, and not %s", got, want)
 	}
 
-	for _, n := range next.Nodes {
-		n.Kill()
-	}
-	next.check(away.Restart())
-	next.await("the node listens", func() bool {
-		conn, err := net.Dial("tcp", away.RESP)
-		return err == nil && conn.Close() == nil
-	})
-	if givesTag() {
-		t.Errorf("with no other node, it gave a Redis client the tag %s", got)
-	}
-	brief, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-	defer cancel()
-	if alone, err := cascade.Dial(brief, away.Addr, cascade.Options{}); err == nil {
-		defer alone.Close()
-		if got, err := alone.Tag(brief, "r1", id); err == nil {
-			t.Errorf("with no other node, it gave a Go client the tag %s", got)
-		}
-	}
+	next.requireNoTagAlone(away, id)
 
 	bug := knownbug.Always(t, "two-nodes-give-old-home-tags", "from before the restore")
 	next.check(os.WriteFile(twinsFile, oldLayout, 0o600)) // As if it had missed the restore too.
@@ -97,5 +80,28 @@ func TestARemovedNodeGivesNoTagsFromBeforeARestore(t *testing.T) {
 		bug.Errorf("it gave the tag %s from before the restore", got)
 	} else if got != want {
 		t.Errorf("it gave the tag %s, which no cluster has given", got)
+	}
+}
+
+// requireNoTagAlone kills every node, and starts only one again.
+func (c homedCluster) requireNoTagAlone(node *devcluster.Node, id string) {
+	for _, n := range c.Nodes {
+		n.Kill()
+	}
+	c.check(node.Restart())
+	c.await("the node listens", func() bool {
+		conn, err := net.Dial("tcp", node.RESP)
+		return err == nil && conn.Close() == nil
+	})
+	if got := string(c.redis(node.RESP, "CS.TAG", "r1", id).Text); strings.HasPrefix(got, id+".") {
+		c.t.Errorf("with no other node, it gave a Redis client the tag %s", got)
+	}
+	brief, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
+	defer cancel()
+	if client, err := cascade.Dial(brief, node.Addr, cascade.Options{}); err == nil {
+		defer client.Close()
+		if got, err := client.Tag(brief, "r1", id); err == nil {
+			c.t.Errorf("with no other node, it gave a Go client the tag %s", got)
+		}
 	}
 }
