@@ -1,6 +1,7 @@
 package route
 
 import (
+	"sync"
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -34,5 +35,32 @@ func TestAForgedTokenFailsOneReadAndLosesNoTruePosition(t *testing.T) {
 	wantCode(t, r.Do(t.Context(), get("k"), Plan{Session: shared}), wire.Behind)
 	if result := r.Do(t.Context(), get("k"), Plan{Session: shared}); result.Err != nil || result.Response.Position != committed {
 		t.Fatalf("the next read got position %d, %v", result.Response.Position, result.Err)
+	}
+}
+
+func TestACopyOfASessionHasADisownedPositionOrItsBarrier(t *testing.T) {
+	const last, position = shard.MaxShards - 1, 100
+	claim := NewSession("fake", shard.MaxShards)
+	claim.Observe(last, position)
+	for name, copyInto := range map[string]func(to, from *Session){
+		"Merge": (*Session).Merge,
+		"Token": func(to, from *Session) {
+			if err := to.Resume(from.Token()); err != nil {
+				t.Fatal(err)
+			}
+		},
+	} {
+		for range 200 {
+			from, to := NewSession("fake", shard.MaxShards), NewSession("fake", shard.MaxShards)
+			from.claim(claim)
+			var disowning sync.WaitGroup
+			disowning.Go(func() { from.Disown(last, position) })
+			copyInto(to, from)
+			disowning.Wait()
+			if to.After(last) != position && to.barrier.Load() == 0 {
+				t.Errorf("%s gave neither", name)
+				break
+			}
+		}
 	}
 }

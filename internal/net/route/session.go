@@ -82,9 +82,9 @@ func (s *Session) Observe(id shard.ID, position shard.Position) {
 
 // Merge raises s to every barrier and position that other holds.
 func (s *Session) Merge(other *Session) {
+	s.MergePositions(other) // First, since a barrier can replace one meanwhile. See Disown.
 	s.raiseBarrier(shard.Instant(other.barrier.Load()))
 	s.Follow(other.moment.Load())
-	s.MergePositions(other)
 }
 
 // MergePositions is Merge without the barriers. It is for shards that have been read behind those.

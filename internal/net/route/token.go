@@ -37,9 +37,6 @@ var tokenEncoding = base64.RawURLEncoding.Strict()
 
 // Token exports the session's positions for these shards, or for all if none is named.
 func (s *Session) Token(only ...shard.ID) string {
-	if s.BehindPlainBarrier() {
-		return s.BarrierToken()
-	}
 	raw, name := s.tokenHead(tokenVersion), momentName(0)
 	if m := s.moment.Load(); m.binds() {
 		raw, name = s.tokenHead(barrierVersion), m.name
@@ -70,7 +67,8 @@ func (s *Session) Token(only ...shard.ID) string {
 			add(id)
 		}
 	}
-	if spellUpTo(s.shards); name != 0 {
+	// The barrier comes after the positions, since it replaces one. See Disown.
+	if spellUpTo(s.shards); name != 0 || s.BehindPlainBarrier() {
 		return s.BarrierToken()
 	}
 	return sealToken(raw)
