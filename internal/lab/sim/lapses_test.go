@@ -87,3 +87,34 @@ func TestABusyPrimarysStuckLiveLanesLeaveNoFollowerWithoutAProof(t *testing.T) {
 		}
 	}
 }
+
+// Its pings say that it is busy, so both it and its successor could wait out a grace.
+func TestABusyPrimaryThatHearsOnlyPingsIsReplacedWithoutAGrace(t *testing.T) {
+	tell(t, `
+		cluster nodes=5 regions=3
+		load 100ms
+		starve a 200ms
+		during 5s epoch=1
+		hold-live * a
+		within 5s primary!=a
+		within 3s a.member=no writable=yes
+	`)
+}
+
+// Its successor was a secondary, and so has had many answers to pings from it, and no acknowledgement.
+func TestABusyPrimaryThatYieldsKeepsItsGraceWhileItsPingsWaitToo(t *testing.T) {
+	tell(t, `
+		cluster nodes=5 regions=3
+		load 100ms
+		starve * 300ms
+		during 5s epoch=1
+		hold-live * a
+		within 6s primary!=a
+		drop a b,c Pong          # it gets to its pings last
+		during 3s a.member=yes
+		heal * a
+		heal a b,c
+		during 5s a.member=yes
+		expect writable=yes
+	`)
+}

@@ -8,8 +8,8 @@ const stuckTrips = 5
 
 // liveLane compares the lane that carries rounds with the one that carries pings.
 type liveLane struct {
-	trips  int           // Of pings, since the last answer to an append or a round.
-	tripAt shard.Instant // When the last of those ended, or that answer came.
+	began  [stuckTrips]shard.Instant // The last trips of pings since an append or a round was answered, oldest first.
+	tripAt shard.Instant             // When the last of those ended, or that answer came.
 }
 
 // Acknowledged notes an answer to an append or a round, of any shard.
@@ -17,15 +17,23 @@ func (p *Peer) Acknowledged() { p.live = liveLane{tripAt: p.table.local.Now} }
 
 func (l *liveLane) pingAnswered(sent, now shard.Instant) {
 	if sent >= l.tripAt {
-		l.trips, l.tripAt = l.trips+1, now
+		copy(l.began[:], l.began[1:])
+		l.began[stuckTrips-1], l.tripAt = sent, now
 	}
 }
 
+func (l *liveLane) stuckAfter(t shard.Instant) bool { return l.began[0] > t }
+
 // OnlyAnswersPings reports that no load explains why a peer that gets rounds has answered none.
-func (p *Peer) OnlyAnswersPings() bool { return p.live.trips >= stuckTrips && !p.Healing() }
+func (p *Peer) OnlyAnswersPings() bool { return p.OnlyAnswersPingsAfter(0) }
+
+// OnlyAnswersPingsAfter counts only the pings after a time, before which the peer may have owed nothing.
+func (p *Peer) OnlyAnswersPingsAfter(t shard.Instant) bool {
+	return p.live.stuckAfter(t) && !p.Healing()
+}
 
 // Led notes an append or a round from the peer, of any shard.
 func (p *Peer) Led() { p.leading = liveLane{tripAt: p.table.local.Now} }
 
 // StoppedLeading reports that no load explains why no round has come from a primary.
-func (p *Peer) StoppedLeading() bool { return p.leading.trips >= stuckTrips && !p.Healing() }
+func (p *Peer) StoppedLeading() bool { return p.leading.stuckAfter(0) && !p.Healing() }

@@ -72,7 +72,7 @@ func (p *primary) judge(o *other) {
 		o.fault = closed
 	case o.peer.Failed(p.patienceWithSecondary(o), o.since) || p.stillSilent(o):
 		o.fault = silent
-	case p.quietOnShard(o.peer, o.heardAt, o.since, patience) || p.laneStuck(o):
+	case p.quietOnShard(o.peer, o.heardAt, o.since, patience) || p.laneStuck(o) || p.stillStuck(o):
 		o.fault = silent
 	case p.diskHangs(o):
 		o.fault = hung
@@ -99,6 +99,13 @@ func (p *primary) judge(o *other) {
 // which would outlast the followers' proofs.
 func (p *primary) laneStuck(o *other) bool {
 	return o.heardAt != 0 && o.peer.OnlyAnswersPings() && p.host.Now.Sub(max(o.heardAt, p.host.AwokeAt)) > shardPatience+o.peer.Allowance()
+}
+
+// stillStuck reports that a predecessor which made no progress has only answered pings since the takeover.
+func (p *primary) stillStuck(o *other) bool {
+	since := max(o.since, p.host.AwokeAt)
+	return p.inheritedStall && o.stage == listed && o.Member == p.term.predecessor && o.heardAt == 0 &&
+		o.peer.OnlyAnswersPingsAfter(since) && p.host.Now.Sub(since) > primaryPatience+o.excuse(since)
 }
 
 // stillSilent reports that a member has not answered since it was found silent. The work of

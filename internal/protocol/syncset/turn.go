@@ -81,10 +81,20 @@ func (p *primary) overtime() time.Duration {
 			// A successor would have to wait for the same copy, and the shards take turns at that.
 			excuse = max(copyPatience, min(o.delay.gainedAt, o.heardAt).Sub(since))
 		} else if o.stage == listed && o.fault < closed {
-			excuse = max(excuse, o.peer.Allowance()+max(o.peer.Slack(), o.peer.Grace(o.since, since)))
+			excuse = max(excuse, o.excuse(since))
 		}
 	}
 	return p.host.Now.Sub(since) - length - excuse
+}
+
+// excuse returns how much of a standstill since a time a member's link and load can explain.
+// Each answer to a ping would renew the grace, so one that answers nothing else gets none.
+func (o *other) excuse(since shard.Instant) time.Duration {
+	earned := o.peer.Slack()
+	if !o.peer.OnlyAnswersPingsAfter(since) {
+		earned = max(earned, o.peer.Grace(o.since, since))
+	}
+	return o.peer.Allowance() + earned
 }
 
 // stoppedAcknowledging reports that a member has worked, and has since said nothing of the shard for most of a turn.
