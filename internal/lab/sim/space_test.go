@@ -30,6 +30,45 @@ func TestAFullClusterKeepsItsMembersAndTakesOnlyDeletes(t *testing.T) {
 	}
 }
 
+func TestFullFollowersTakeThePlacesOfTwoDeadMembers(t *testing.T) {
+	for _, regions := range []string{"1", "2"} {
+		for _, dead := range []string{"a,b", "b,c"} {
+			t.Run(dead+" in "+regions, func(t *testing.T) {
+				tell(t, `
+					cluster nodes=6 regions=`+regions+`
+					put k=v => confirmed
+					fill-disk f1,f2,f3
+					advance 1s
+					kill `+dead+`
+					advance 3s
+					get f1 k 0s => v
+					delete k => confirmed
+					during 5s size=3 writable=yes
+					put k=new => OVERLOADED
+					free-disk f1,f2,f3
+					advance 300ms
+					put k=new => confirmed
+				`)
+			})
+		}
+	}
+}
+
+func TestReadsGoOnWhenTwoMembersDieAndEveryFollowerIsExhausted(t *testing.T) {
+	tellOfBug(t, "exhausted-followers-replace-no-member", `
+		cluster
+		put k=v => confirmed
+		exhaust-disk f1,f2
+		advance 1s
+		kill b,c
+		advance 10s
+	`, `within 1s a.serving=yes`, `
+		free-disk f1,f2
+		within 3s size=3 writable=yes
+		get a k 0s => v
+	`)
+}
+
 func TestFullMembersGiveWayToFollowersWithRoom(t *testing.T) {
 	for _, regions := range []string{"1", "2"} {
 		for _, full := range []string{"a", "b", "c", "b,c", "a,b,c", "a,b,c,f5"} {

@@ -127,6 +127,9 @@ func (p *primary) tooFull(o *other, members []shard.Member) bool {
 	if o.space == wire.Ample || o.stage >= proposed {
 		return false
 	}
+	if len(members) < shard.MinSet && slices.Contains(p.search.members, o.Member) {
+		return false // It has been taken, and waits for a second. The search for that one says nothing about it.
+	}
 	if len(members) < shard.FullSet || p.confined {
 		roomy := p.host.Disk.Space == wire.Ample && !slices.ContainsFunc(members[1:], func(m shard.Member) bool { return p.find(m).space != wire.Ample })
 		if !roomy {
