@@ -23,6 +23,32 @@ The runs had two to five processors of a machine whose load was two to four time
 | Two stories of recruits got an even disk. | They stay. Two of the random disk's fsyncs alone could pass their limit. |
 | `TestMatchesModel` checks trims only of a large collection. | It stays. No read uses the elements that a small one's predecessor has left. |
 
+## Smaller things that were never traced
+
+Each ran on four processors of one busy machine, with the six regions of `deploy/regions.json` unless it says otherwise. The loads are far below the first ones, so a clean run does not explain what was seen.
+
+| What was seen | Repeated | Result |
+|---|---|---|
+| With homes, [some follower served no reads](rig-runs.md). | 24 nodes and 86 shards under Murmur for 15 s, once founded with homes, and once with homes added while it ran | The least busy follower served 0.97 and 0.90 of the mean. |
+| One follower's machine had [2,420 connections](crowd-on-the-members.md) after a power loss. | 24 nodes and 2,000 clients without TLS, with every process killed and started 4 s later | The most on any process was 414 before, and 420, 421 and 422 after 10, 20 and 30 s. The rules on that page came after the first sighting, and `TestACrowdKeepsOffAPrimaryThatLeadsAndHasALongQueue` covers them. |
+| A head [took three snapshots](bugs/region-head-snapshots-for-ever.md). | Not on real processes, since the journal lacks the load of that script | Its story allows two, and passed 100 seeds. The third is still untraced. |
+| Followers [refused 943,073 reads](failure-timing.md) in 30 losses of a region. | `lose-region` 14 times, with 18 nodes and 2,000 reads a second | They refused 87, and no read failed. That is 3 ms of the load for each loss, where the first figure is 100 ms of a slice's. But writes failed, as below. |
+| Two secondaries were [evicted as silent](real-machines.md) while they sent a backlog. | Not on real processes | The [slow start of a backlog](catch-up.md#a-narrow-long-link) fixed it. `TestASecondaryThatSendsABacklogOverASlowUplinkStays` passed 100 seeds. |
+| A secondary was [replaced under writes of 4,000 bytes](overload.md). | Six nodes in one region, 256 writers for 12 s, 10,680 writes a second | No member was evicted. |
+| Members were [evicted as slow](real-machines.md) after an import, after joining, and during a cut. | No, since those machines were not instrumented | [Two later rules](suspicion.md#members-that-were-taken-for-slow) address an inferred cause. |
+
+**Writes were shed after some losses of eu-west, which is not explained.** In ten of those losses, which shared their processors with other clusters, two failed 1,663 and 127 writes. The write gaps were 1.5 and 2.1 s, and write p99 after one repair was 12 s. Their codes were not kept.
+With the same seed, 126132898291610, one loss of ten then failed 150 writes after the repair, all with `OVERLOADED the shard answers more slowly than it is asked`. All three were losses of eu-west.
+That build had the [fix of the grace in a turn](bugs/busy-deaf-primary-outlasts-ten-seconds.md), and `33c9616e`, without it, failed none in ten beside it. But the second run's logs have no takeover for lack of progress, which is all that the fix changes.
+The client's limit [has shed writes after such a loss before](failure-timing.md#the-writes-that-the-client-shed-after-a-regions-loss), so look there first.
+
+## Two allowances in the checks
+
+- **Writers on a running cluster [wait out their round trips](bugs/recorder-outruns-its-round-trip.md).** That changes their timeouts, and not the limit of 10 s, which `cascade verify check` also applies to faults from outside.
+  Twelve nodes in six regions were recorded while their primary was stopped for 12 s. `write-gaps` passed, and the longest gap was 1.2 s.
+  The checker still cannot be told of a time in which nothing is promised, such as a loss of all power. A run with one needs `--max-gap 0`, so the 10 s remain unjudged in the last runs on separate machines.
+- **The test of upgrades spares old nodes some requests.** That is so only for release `3b92399`. It names the age of a `CS.` read, because a bare one was not linearizable there. The upgrade from `c8817e44` is spared nothing.
+
 ## Stories under seeds 26 to 100
 
 CI plays each story under 25 seeds. A run of the other 75 was stopped before it had played every story. Three had failed by then.
