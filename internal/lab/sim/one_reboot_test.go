@@ -54,3 +54,19 @@ func TestS10MembersThatRanOnWaitForTheWitnessOfARestoredOne(t *testing.T) {
 		expect a.problem~snapshots
 	`)
 }
+
+func TestARebootedFollowerBesideADeadMemberStopsNoGroupOfFive(t *testing.T) {
+	tellOfBug(t, "rebooted-follower-stops-a-group-of-five", `
+		cluster
+		put k=v                  => confirmed
+		advance 3s
+		store down
+		crash f2
+		advance 3s
+		crash c
+		start f2
+		advance 2s
+		restart-store
+		store up
+	`, "within 10s writable=yes", "advance 10s \n start c \n within 10s writable=yes generation=0")
+}
