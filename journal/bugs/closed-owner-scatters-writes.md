@@ -5,7 +5,10 @@ Status: open. No server can tell an idle client to renew its map.
 **Found by** reading ioredis, as the rest of [the bug with rolling restarts](planned-stop-swaps-cluster-writes.md).
 
 **How it shows.** An owner crashes, or stops while a cluster client sends it nothing. Until that client renews its map, it sends each command for that owner to a random node.
-With ten `INCR`s of each key every 3 s and no reads, 25 of 180 keys had them out of order in 8 restarts. An old version with `enableReadyCheck: false` is [never sent away](send-off-doubles-a-ruby-pipeline.md), and so is hit even if it is busy. A lone read or `slotsRefreshInterval` ends that state.
+With ten `INCR`s of each key every 3 s and no reads, 25 of 180 keys had them out of order in 8 restarts. A lone read or `slotsRefreshInterval` ends that state.
+
+A client that gives no name and has `enableReadyCheck: false` is never sent away, and so is hit even if it is busy. The tester of the client fixes saw 15 of 3,603 keys swapped in planned stops, against none while every nameless client that spelled in small letters was sent away.
+That rule [doubled the pipelines of redis-rb](send-off-doubles-a-ruby-pipeline.md), which begins in the same way. Either choice gives one of them a wrong answer. This one is what `c8817e44` did, and it leaves both libraries right with their default settings.
 
 A client that neither reads nor ever waits for a reply is also hit in a planned stop. Its new writes pass those that are on their way back with `MOVED`. At about 5,000 writes a second, 509 and 1,006 of some 133,000 were out of place in 8 restarts, against about 1,800 in 15 before the fix.
 
@@ -16,4 +19,4 @@ The next writes then reach different nodes, with nothing that shows their order 
 
 Wait for a write's reply before the next write to its key, send both in one pipeline, or use a gateway. With `enableAutoPipelining`, the writes of one tick stay together.
 
-**Test.** `TestAClientThatWasIdleDuringAStopKeepsItsOrder`, which is expected to fail.
+**Tests.** `TestAClientThatWasIdleDuringAStopKeepsItsOrder` and `TestAnIoredisWithNoNameAndNoReadyCheckIsSentOff`, which are expected to fail.

@@ -19,7 +19,7 @@ var (
 	errWatch    = invalid("the cluster client of ioredis may send MULTI to another node than WATCH, where nothing would guard it; " +
 		"use FCALL CS.SET or FCALL CS.BATCH with IFVERSION")
 	errGlideWatch = invalid("the cluster client of GLIDE may send MULTI to another node than WATCH, where nothing would guard it; " +
-		"use a scoped connection, or FCALL CS.SET or FCALL CS.BATCH with IFVERSION")
+		"use a scoped connection that does not begin with PING, or FCALL CS.SET or FCALL CS.BATCH with IFVERSION")
 )
 
 // resolve returns the command that some words stand for, which may be nil, and that command's own words.

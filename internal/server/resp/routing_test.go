@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -99,6 +100,15 @@ func TestGlideMayWatchOnlyOnAConnectionOfItsOwn(t *testing.T) {
 		EXEC => -EXECABORT ...`)
 	dial(t, r.addr).play(named + "WATCH k => +OK\nPING => +PONG\nWATCH k => +OK")
 	r.connect(t).play(named + "PING => +PONG\nWATCH k => +OK")
+}
+
+func TestAGlideScopeThatBeginsWithAPingMayWatch(t *testing.T) {
+	bug := knownbug.Always(t, "glide-scope-that-pings-cannot-watch", "-ERR the cluster client of GLIDE")
+	scope := dial(t, newRegion(t, upgraded).addr)
+	scope.play("CLIENT SETINFO LIB-NAME GlideJS => +OK\nPING => +PONG")
+	if got := scope.do("WATCH k"); got != "+OK" {
+		bug.Errorf("its watch got %s", got)
+	}
 }
 
 func TestALoneFcallIsRedirectedByItsKey(t *testing.T) {

@@ -33,9 +33,9 @@ func (s spelling) small() bool { return s.greeted || s.lead > 0 }
 func (c *conn) mayBePHP() bool { return c.library == unnamed && c.out.protocol == resp2 }
 
 // mayBeIoredis covers the versions that give no name, and other libraries that spell as they do.
-func (c *conn) mayBeIoredis() bool { return c.library == ioredis || c.mayBePHP() && c.spelling.small() }
+func (c *conn) mayBeIoredis() bool { return c.beginsAsIoredis() || c.mayBePHP() && c.spelling.small() }
 
-// beginsAsIoredis is narrower. Another library passes for it only if its program sends `info` before any key.
+// beginsAsIoredis is narrower. Another library passes for it only by sending `info` before any key, as node_redis 3 does.
 func (c *conn) beginsAsIoredis() bool {
-	return c.library == ioredis || c.mayBePHP() && c.spelling.checked
+	return c.library == ioredis || c.library == unnamed && c.spelling.checked
 }

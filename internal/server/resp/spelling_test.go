@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -31,6 +32,42 @@ func TestANamelessIoredisIsCaughtWithoutItsWatch(t *testing.T) {
 				dial(t, there).play(greeting + setInMulti("k") + want)
 			})
 		}
+	}
+}
+
+func TestANamelessIoredisIsKnownInRESP3Too(t *testing.T) {
+	t.Parallel()
+	const greeting = "hello 3 => ...\n" + asOldIoredis
+	f := newFake()
+	f.connect(t).play(greeting + "watch k => +OK")
+	f.connect(t).play(greeting + setInMulti("k") + "-CONFLICT ...WATCH...")
+
+	p := newOwnerPair(t, shard.Level4)
+	if p.dial(t, 0).play(greeting + "set a 1 => +OK"); !p.servers["n0"].hasClientsToSendOff() {
+		t.Error("a stop would not send it off")
+	}
+}
+
+// node_redis 3 has the same ready check as ioredis.
+func TestAnotherLibraryThatBeginsWithInfoRunsATransactionWithNoWatch(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Always(t, "unended-watch-fails-others", "CONFLICT")
+	f := newFake()
+	f.connect(t).play("info => '...'\nwatch {t}a => +OK")
+	other := f.connect(t)
+	if got := other.pipeline("info", "multi", "set {t}b 1", "exec")[3]; got != "[+OK]" {
+		bug.Errorf("beside another connection's watch: %s", got)
+	}
+	other.play(setInMulti("{t}b") + "[+OK]")
+}
+
+// redis-rb 4 sends the same bytes, and would count twice if it were sent off.
+func TestAnIoredisWithNoNameAndNoReadyCheckIsSentOff(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Always(t, "closed-owner-scatters-writes", "would close its connection")
+	p := newOwnerPair(t, shard.Level4)
+	if p.dial(t, 0).play("set " + p.keyOf("n0") + " 1 => +OK"); !p.servers["n0"].depart() {
+		bug.Error("a stop would close its connection while the maps still name the node")
 	}
 }
 
