@@ -1,13 +1,16 @@
-# A gateway that doubts its time gives a wrong `TTL` while the primary is silent
+# A gateway that doubts its time gave a wrong `TTL` while the primary was silent
 
-Status: open.
+Status: fixed.
 
 **Found by** a reading of [the fixes for a gateway's time](gateway-shares-a-wrong-clock.md), of which it is what is left, and then shown with real nodes in three runs of three.
 
-**How it shows.** Of three hosts, one is down, and another restarts with its clock an hour ahead. The primary is then paused. For the 5 s in which near reads go on, a gateway can give a `TTL` that is an hour short. The key keeps its life.
+**How it showed.** Of three hosts, one is down, and another restarts with its clock an hour ahead. The primary is then paused. For the 5 s in which near reads go on, a gateway can give a `TTL` that is an hour short. The key keeps its life.
 
-**Cause.** The gateway doubts the time that it was told, and asks the primary. With no answer after a second, it goes by the told time.
+**Cause.** The gateway doubted the time that it was told, and asked the primary. With no answer after a second, it went by the told time.
 
-**Why it stays.** Nobody that it can reach knows the time then, so the only right answer is an error. Lifetimes are worked out while a reply is being written, where there is no way to fail. That change has not been tried.
+**Fix.** Nobody that it can reach knows the time then, so `TTL` and `PTTL` get `UNAVAILABLE`. From feature level 4, a time that two hosts have shown is no longer doubted for differing from the gateway's own clock.
+Otherwise a gateway with a wrong clock would refuse them in every failover, and for good if its token cannot ask the primary, which takes a write.
 
-**Test.** `TestAGatewayInDoubtDistortsNoLifetimeWhileThePrimaryIsSilent` is expected to fail, and shows it if a gateway reads from that node.
+**Cost.** Below level 4, a gateway whose clock is over 0.5 s off does refuse them in those two cases. A node whose own vote is tied still answers with the longer count, by which its keys live.
+
+**Test.** `TestAGatewayInDoubtDistortsNoLifetimeWhileThePrimaryIsSilent`.

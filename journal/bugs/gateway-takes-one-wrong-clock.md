@@ -1,6 +1,6 @@
 # A gateway took one node's wrong clock for the cluster's
 
-Status: fixed, but for [a primary that does not answer](gateway-in-doubt-guesses-the-time.md).
+Status: fixed. [A primary that does not answer](gateway-in-doubt-guesses-the-time.md) took a later fix.
 
 **Found by** the tester of recorded histories, on real processes.
 

@@ -143,16 +143,16 @@ func (c *clusterClock) timeOfDay() walltime.Span {
 }
 
 // disputed reports that the time may be wrong, since a node that has no agreed time tells its latest.
-// This machine's wall clock can show that, but may share the error. So the time must also fit an agreed one.
+// So it must fit an agreed one. Older nodes tell none, and then only this machine's wall clock can show an error.
 func (c *clusterClock) disputed() bool {
 	differ := func(a, b shard.WallTime) bool {
 		return max(a-b, b-a) > shard.WallTime(walltime.Tolerance.Milliseconds())
 	}
-	if differ(c.timeOfDay().Latest, clock.Wall()) {
-		return true
+	if c.level() < shard.Level4 {
+		return differ(c.timeOfDay().Latest, clock.Wall())
 	}
 	agreed := c.agreedLead.Load()
-	return c.level() >= shard.Level4 && (agreed == nil || differ(c.last.Load().lead, *agreed))
+	return agreed == nil || differ(c.last.Load().lead, *agreed)
 }
 
 // silence returns for how long no node has told the time.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
 )
@@ -69,7 +68,6 @@ func TestAGatewayThatSharesAWrongClockDistortsNoLifetime(t *testing.T) {
 }
 
 func TestAGatewayInDoubtDistortsNoLifetimeWhileThePrimaryIsSilent(t *testing.T) {
-	bug := knownbug.Sometimes(t, "gateway-in-doubt-guesses-the-time", "an hour short")
 	primary, clients := shareAWrongClock(t)
 	for _, c := range clients {
 		eventually(t, "the key was read", func() bool { return c.Get(t.Context(), "k").Err() == nil })
@@ -79,9 +77,7 @@ func TestAGatewayInDoubtDistortsNoLifetimeWhileThePrimaryIsSilent(t *testing.T) 
 	var asking sync.WaitGroup
 	for _, c := range clients {
 		asking.Go(func() {
-			if left, err := c.TTL(t.Context(), "k").Result(); err == nil && near(left, sharedLife-sharedError) {
-				bug.Errorf("TTL gave %v, which is an hour short", left)
-			} else if err == nil && !near(left, sharedLife) {
+			if left, err := c.TTL(t.Context(), "k").Result(); err == nil && !near(left, sharedLife) {
 				t.Errorf("TTL gave %v", left)
 			}
 		})

@@ -154,7 +154,11 @@ func replyExpiry(scale timeScale) func(*output, *result) {
 			if scale.expiry == shard.ExpiryAfter {
 				now := r.now
 				if now == 0 {
-					now = o.now(r.shard)
+					var unknown *wire.Refusal
+					if now, unknown = o.now(r.shard); unknown != nil {
+						o.refusal(unknown)
+						return
+					}
 				}
 				at = max(0, at-now)
 			}

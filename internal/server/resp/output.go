@@ -21,8 +21,8 @@ const (
 type output struct {
 	buf      []byte
 	protocol protocol
-	now      func(shard.ID) shard.WallTime // For replies that say how long a key has left.
-	hub      *pubsub.Hub                   // For those that count subscribers.
+	now      func(shard.ID) (shard.WallTime, *wire.Refusal) // For replies that say how long a key has left.
+	hub      *pubsub.Hub                                    // For those that count subscribers.
 	// spill, if set, sends and empties buf. A short command can ask for one large
 	// value many times, so even a single reply is not collected whole.
 	spill func()

@@ -8,6 +8,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // borrowedTime is a primary's time of day, for a node whose own vote is tied, or a gateway that doubts what it was told (W3).
@@ -15,15 +16,17 @@ type borrowedTime struct {
 	mu   sync.Mutex
 	wall shard.WallTime
 	at   shard.Instant
+	told bool // The primary answered.
 }
 
+var errTimeUnknown = wire.Refuse(wire.Unavailable, "the time of day rests on one clock that may be wrong, and the primary has not told its own")
+
 // timeIn returns the time from which to count what is left of a life in a shard.
-func (s *Server) timeIn(id shard.ID) shard.WallTime {
+func (s *Server) timeIn(id shard.ID) (shard.WallTime, *wire.Refusal) {
 	b := s.backend
 	own := b.now()
-	doubted := s.opts.DoubtsTime != nil && s.opts.DoubtsTime()
-	if !doubted && own.Latest-own.Earliest <= shard.WallTime(walltime.Tolerance.Milliseconds()) {
-		return own.Latest
+	if !s.doubtsTime() && own.Latest-own.Earliest <= shard.WallTime(walltime.Tolerance.Milliseconds()) {
+		return own.Latest, nil
 	}
 	t := &b.borrowed
 	t.mu.Lock()
@@ -34,12 +37,19 @@ func (s *Server) timeIn(id shard.ID) shard.WallTime {
 		ask := shard.Op{Kind: shard.OpCheck, Key: shard.KeyIn(id, b.shards)}
 		mutate.Never().Bind(&ask)
 		theirs, told := mutate.Missed(b.change(ctx, id, []shard.Write{{Ops: []shard.Op{ask}}}, true, nil)[0].numbers)
-		if t.wall, t.at = theirs.Latest, clock.Now(); !told {
-			t.wall = b.now().Earliest // Keys live by the longer count.
-		}
+		t.wall, t.at, t.told = theirs.Latest, clock.Now(), told
 	}
-	return t.wall + shard.WallTime(clock.Now().Sub(t.at).Milliseconds())
+	switch {
+	case t.told:
+		return t.wall + shard.WallTime(clock.Now().Sub(t.at).Milliseconds()), nil
+	case s.doubtsTime():
+		return 0, errTimeUnknown
+	default:
+		return b.now().Earliest, nil // Keys live by the longer count.
+	}
 }
+
+func (s *Server) doubtsTime() bool { return s.opts.DoubtsTime != nil && s.opts.DoubtsTime() }
 
 // awaitSighting comes before the node's own copy tries c.request. A Redis client tells no time,
 // so a quick read needs another host's word that the node was not paused (R6). The commands that
