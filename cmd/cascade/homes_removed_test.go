@@ -13,7 +13,6 @@ import (
 
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -73,13 +72,13 @@ func TestARemovedNodeGivesNoTagsFromBeforeARestore(t *testing.T) {
 
 	next.requireNoTagAlone(away, id)
 
-	bug := knownbug.Always(t, "two-nodes-give-old-home-tags", "from before the restore")
 	next.check(os.WriteFile(twinsFile, oldLayout, 0o600)) // As if it had missed the restore too.
 	next.check(twin.Restart())
-	if next.await("it gives a tag beside that node", givesTag); got == given {
-		bug.Errorf("it gave the tag %s from before the restore", got)
-	} else if got != want {
-		t.Errorf("it gave the tag %s, which no cluster has given", got)
+	next.awaitRedisPort(twin)
+	for range 2 { // The first may come before they have met.
+		if givesTag() && got != want {
+			t.Fatalf("beside a node that had missed the restore too, it gave the tag %s, and not %s", got, want)
+		}
 	}
 }
 
@@ -89,10 +88,7 @@ func (c homedCluster) requireNoTagAlone(node *devcluster.Node, id string) {
 		n.Kill()
 	}
 	c.check(node.Restart())
-	c.await("the node listens", func() bool {
-		conn, err := net.Dial("tcp", node.RESP)
-		return err == nil && conn.Close() == nil
-	})
+	c.awaitRedisPort(node)
 	if got := string(c.redis(node.RESP, "CS.TAG", "r1", id).Text); strings.HasPrefix(got, id+".") {
 		c.t.Errorf("with no other node, it gave a Redis client the tag %s", got)
 	}
@@ -104,4 +100,11 @@ func (c homedCluster) requireNoTagAlone(node *devcluster.Node, id string) {
 			c.t.Errorf("with no other node, it gave a Go client the tag %s", got)
 		}
 	}
+}
+
+func (c homedCluster) awaitRedisPort(node *devcluster.Node) {
+	c.await("the node listens", func() bool {
+		conn, err := net.Dial("tcp", node.RESP)
+		return err == nil && conn.Close() == nil
+	})
 }

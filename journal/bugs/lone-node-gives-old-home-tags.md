@@ -1,6 +1,6 @@
 # A node that had missed a restore, and reached no other, gave the old tags
 
-Status: fixed, but for [two such nodes](two-nodes-give-old-home-tags.md).
+Status: fixed. [Two such nodes](two-nodes-give-old-home-tags.md) took a stricter rule, which replaced this one.
 
 **Found by** a reading of [the fix for old tags](old-home-tags.md), of which it was what is left, and then shown on real processes in eleven runs of eleven.
 

@@ -1,6 +1,6 @@
 # After a move to a new cluster, a user got another tag
 
-Status: fixed, but for [two nodes that have missed a restore](two-nodes-give-old-home-tags.md).
+Status: fixed. [Two nodes that have missed a restore](two-nodes-give-old-home-tags.md) took a later fix.
 
 **Found by** the tester of the known issues.
 
@@ -10,6 +10,6 @@ Status: fixed, but for [two nodes that have missed a restore](two-nodes-give-old
 
 **Fix.** An export has a line with the homes, and an import stops there unless the cluster has them. It cannot adopt them, since that needs the admin token. A file beside the export would miss pipes. The line has a `type`, so the manual's way back to older releases still holds. A node that has not heard the store since its start asks another node for its layout, once, and goes by that if it shows a restore.
 
-**Cost.** Programs that read the export of a cluster with homes must pass over that line, and `c8817e44` refuses it. Such a node's first tag needs an answer from a node. If that one has missed the restore too, the tags are still the old ones. [A node that heard only itself](lone-node-gives-old-home-tags.md) was fixed later.
+**Cost.** Programs that read the export of a cluster with homes must pass over that line, and `c8817e44` refuses it. Such a node's first tag needs an answer from a node. If that one has missed the restore too, the tags were still the old ones. [A node that heard only itself](lone-node-gives-old-home-tags.md) was fixed later.
 
 **Test.** `TestAnExportIsImportedOnlyUnderItsHomes` and `TestARemovedNodeGivesNoTagsFromBeforeARestore`.

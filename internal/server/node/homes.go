@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math/rand/v2"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -24,17 +25,20 @@ func (n *node) homes(ctx context.Context, wanted shard.Region, plan route.Plan) 
 // doubtsHomes reports that the node has not heard the control store since its start. A restore may have replaced the homes that it saved.
 func (n *node) doubtsHomes() bool { return !n.standing.heardStore.Load() && n.hasHomes() }
 
-// checkHomes asks for another node's layout, once, if there is such a doubt.
+// checkHomes asks for a primary's layout, once, if there is such a doubt. Any other node may have missed the restore too.
 func (n *node) checkHomes(ctx context.Context, plan route.Plan) *route.Error {
 	if !n.doubtsHomes() || n.standing.othersLayout.Load() != nil {
 		return nil
 	}
+	primary, err := n.anyPrimary(ctx, plan)
+	if err != nil {
+		return &route.Error{Refusal: *wire.Refuse(wire.Unavailable,
+			"%s has heard neither the control store nor a primary, so a restore may have replaced its homes: %s", n.ID, err.Reason)}
+	}
+	plan.Node = primary
 	result, other := n.router.Do(ctx, &wire.Request{Verb: wire.Describe}, plan), new(placement.Layout)
 	if result.Err != nil {
 		return result.Err
-	}
-	if result.Node == n.ID { // The router's last resort.
-		return &route.Error{Refusal: *wire.Refuse(wire.Unavailable, "%s has heard neither the control store nor another node, so a restore may have replaced its homes", n.ID)}
 	}
 	if err := json.Unmarshal(result.Response.Document, other); err != nil {
 		return &route.Error{Refusal: *wire.Refuse(wire.Unavailable, "cannot read the layout of %s: %v", result.Node, err)}
@@ -43,7 +47,21 @@ func (n *node) checkHomes(ctx context.Context, plan route.Plan) *route.Error {
 	return nil
 }
 
-// retaggedLayout returns the other node's, if that shows a restore which this one has missed.
+// anyPrimary returns a node whose sync set has just confirmed that it leads a shard. Each call draws
+// the shard anew, so that one which is down does not fail them all.
+func (n *node) anyPrimary(ctx context.Context, plan route.Plan) (shard.NodeID, *route.Error) {
+	shards := n.layout.Load().Shards()
+	id := shard.ID(rand.N(shards))
+	found := n.router.Do(ctx, &wire.Request{Verb: wire.Locate, Shard: id}, plan)
+	if found.Err != nil {
+		return "", found.Err
+	}
+	plan.Node = found.Response.Config.Primary().Node
+	cut := n.router.Do(ctx, &wire.Request{Verb: wire.Cut, Shard: id, Keys: [][]byte{shard.KeyIn(id, shards)}}, plan)
+	return cut.Node, cut.Err
+}
+
+// retaggedLayout returns that primary's, if that shows a restore which this one has missed.
 func (n *node) retaggedLayout() *placement.Layout {
 	if other := n.standing.othersLayout.Load(); other != nil && other.Retagged > n.layout.Load().Retagged {
 		return other

@@ -52,7 +52,7 @@ const (
 // For homes.go.
 const (
 	adoptHomesTimeout = 5 * time.Second
-	// checkHomesTimeout bounds the wait for another node's layout, before this one refuses to vouch for its own.
+	// checkHomesTimeout bounds each request for a primary's layout, before this one refuses to vouch for its own.
 	checkHomesTimeout = time.Second
 )
 
