@@ -10,7 +10,20 @@ It takes a primary that was not replaced meanwhile. A confirmation needs the pee
 
 **Cause.** A deadline is on the primary's clock, and only another clock can show that this has stopped.
 
-**No fix has been tried.** The primary has the same state, clocks and messages as in a run with no pause, so it would have to hear another host before it starts each write. That adds a round trip to every write, and a pause just after it would still go unseen.
+**Tried.** The primary has the same state, clocks and messages as in a run with no pause, so it must hear another host before it starts a write. A prototype called `checkClock` before each batch of writes, in `submit`.
+Three nodes of one shard and their client shared three cores, and each rate was taken twice for 3 s.
+
+| Rule | Runs that showed the bug | Writes a second, one writer | 32 writers |
+|---|---|---|---|
+| As it is | 4 of 10 | 1,085 and 1,120 | 18,972 and 20,450 |
+| A ping before each batch | 0 of 10 | 657 and 679 | 10,931 and 14,637 |
+
+**This fix is unfinished, and has not failed.** Its cost is no reason to drop it. But the prototype holds a connection's reads behind the ping, and waits without a limit where a cut-off primary must refuse after 2 s.
+The wait belongs with the writes that the sync set holds for the time (`held.go`), where the simulator would check it. That has not been built, nor has any other test run against the prototype.
+
+**What no rule at the primary can close.** There is a last message that it reads before it starts a write. Pause it just before that one, until the call has timed out, and delay all later messages. It wakes as in the run with no pause, and starts the write.
+With the ping, that write had arrived in time, and a later one would need a ping of its own, which shows the stop. So by reading it could no longer land over a later write.
+
 Use `IfVersion` where a late write matters, or put the wall clock right before the node runs again.
 
 **Test.** `TestAStopOfBothOfThePrimarysClocksLengthensNoDeadline` is expected to fail, and shows it in some runs.
