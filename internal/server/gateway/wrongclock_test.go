@@ -10,7 +10,9 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
 )
 
@@ -63,7 +65,30 @@ func shareAWrongClock(t *testing.T) (_ *devcluster.Node, clients []*redis.Client
 func TestAGatewayThatSharesAWrongClockDistortsNoLifetime(t *testing.T) {
 	_, clients := shareAWrongClock(t)
 	for _, c := range clients {
-		eventually(t, "TTL was right", func() bool { return near(c.TTL(t.Context(), "k").Val(), sharedLife) })
+		var left time.Duration
+		eventually(t, "TTL was answered", func() bool {
+			answer := c.TTL(t.Context(), "k")
+			left = answer.Val()
+			return answer.Err() == nil
+		})
+		if !near(left, sharedLife) {
+			t.Errorf("TTL gave %v", left)
+		}
+	}
+}
+
+func TestAGatewayDoubtsATimeThatOnlyItsOwnMachineHasShown(t *testing.T) {
+	bug := knownbug.Always(t, "gateway-trusts-a-shared-clock-below-level-4", "trusted")
+	doubtsAt := func(level shard.Level) bool {
+		c, now := &clusterClock{level: func() shard.Level { return level }}, clock.Now()
+		c.last.Store(c.last.Load().next(now, clock.Wall(), now))
+		return c.disputed()
+	}
+	if !doubtsAt(shard.Level4) {
+		t.Error("at level 4, it did not doubt its own machine's clock")
+	}
+	if !doubtsAt(shard.Level3) {
+		bug.Error("at level 3, it trusted its own machine's clock")
 	}
 }
 
