@@ -13,3 +13,6 @@ Status: fixed.
 **Cost.** None.
 
 **Test.** That story, and `TestFullMembersGiveWayToFollowersWithRoom`.
+
+**The story was later replaced.** It drew each fsync from 200 to 600 ms and allowed 1.6 s, so one fsync too many failed it under only 2 seeds of 100. Then [a fix for safety](recovery-lists-an-evicted-member.md) made a write wait for a third after an eviction, and the story failed under 8 seeds of 500.
+Each fsync now takes exactly 400 ms. The story allows two after a takeover and three after an eviction. Without the fix above, the takeover fails it.

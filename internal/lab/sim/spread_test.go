@@ -91,17 +91,21 @@ func TestS12AMemberThatReachesBothOthersTakesOver(t *testing.T) {
 	`)
 }
 
+// The write waits for two of the joiner's fsyncs after a takeover. After an eviction it waits for
+// a third, since the entry of the new epoch (S10) arrives while the second is under way.
 func TestS12WritesWaitForAThirdDisk(t *testing.T) {
-	for _, victim := range []string{"a", "c"} {
+	for victim, rest := range map[string]string{"a": "470ms", "c": "870ms"} {
 		t.Run(victim, func(t *testing.T) {
 			tell(t, `
 				cluster nodes=4
 				advance 3s
-				fsync f1 400ms
+				fsync f1 400ms exactly
 				kill `+victim+`
 				advance 100ms
 				put k=v               => pending
-				advance 1500ms
+				advance 250ms
+				answer k=v            => pending
+				advance `+rest+`
 				answer k=v            => confirmed
 				expect f1.member=yes
 			`)
