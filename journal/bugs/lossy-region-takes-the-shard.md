@@ -24,6 +24,6 @@ Asking only the nearest third region made the loss of two regions of six take 4.
 At 15% loss, one seed of 100 later showed another way. Only the secondary's pings to the primary were stuck, for over 3 s, so it overruled the other secondary. The primary had not dropped it, since acknowledgements still came and it counted as busy.
 A secondary whose proofs are fresh now waits 6 s, which outlasts the primary's longest wait.
 
-**Price.** If the primary's region really is lost while all of the survivor's far links stall, the takeover comes up to 3 s later. The fix has not run under real loss.
+**Price.** If the primary's region really is lost while all of the survivor's far links stall, the takeover comes up to 3 s later. The fix has not run under real loss, and [about one seed in 500 still deposes the primary](lossy-far-region-deposes-the-primary.md).
 
 **Tests.** `TestS7AShardDoesNotMoveIntoARegionThatLosesPackets` and `TestP5HoldsWhenTheFarSecondarysRegionLosesPacketsBothWays`.
