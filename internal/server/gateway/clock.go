@@ -24,9 +24,10 @@ type clusterClock struct {
 	last   atomic.Pointer[reading]
 	wanted chan struct{}
 
-	level      func() shard.Level
-	tellers    chan shard.NodeID              // Nodes that have just told the time.
-	agreedLead atomic.Pointer[shard.WallTime] // As reading.lead, by the last time that two hosts had shown.
+	level       func() shard.Level
+	tellers     chan shard.NodeID              // Nodes that have just told the time.
+	agreedLead  atomic.Pointer[shard.WallTime] // As reading.lead, by the last time that two hosts had shown.
+	belowLevel4 atomic.Bool                    // Lasts past the rise, until a node has been asked for an agreed time.
 }
 
 // reading is what the nodes' answers have shown so far.
@@ -76,12 +77,14 @@ func (c *clusterClock) confirm(ctx context.Context) {
 			return
 		case teller := <-c.tellers:
 			if c.level() < shard.Level4 {
+				c.belowLevel4.Store(true)
 				continue
 			}
 			asked := clock.Now()
 			if result := c.router.Do(ctx, &wire.Request{Verb: wire.AgreedTime}, route.Plan{Node: teller, Timeout: clockTimeout}); result.Err == nil {
 				c.agreedLead.Store(new(result.Response.Wall - millis(asked)))
 			}
+			c.belowLevel4.Store(false)
 			_ = clock.Sleep(ctx, readClockEvery) // Writes can ask for readings far more often.
 		}
 	}
@@ -148,7 +151,7 @@ func (c *clusterClock) disputed() bool {
 	differ := func(a, b shard.WallTime) bool {
 		return max(a-b, b-a) > shard.WallTime(walltime.Tolerance.Milliseconds())
 	}
-	if c.level() < shard.Level4 {
+	if c.level() < shard.Level4 || c.belowLevel4.Load() {
 		return differ(c.timeOfDay().Latest, clock.Wall())
 	}
 	agreed := c.agreedLead.Load()
