@@ -4,9 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -73,11 +75,45 @@ func TestARemovedNodeGivesNoTagsFromBeforeARestore(t *testing.T) {
 	next.requireNoTagAlone(away, id)
 
 	next.check(os.WriteFile(twinsFile, oldLayout, 0o600)) // As if it had missed the restore too.
+	away.Kill()                                           // It has just found the twin down, and would not ask it again soon.
 	next.check(twin.Restart())
-	next.awaitRedisPort(twin)
-	for range 2 { // The first may come before they have met.
-		if givesTag() && got != want {
-			t.Fatalf("beside a node that had missed the restore too, it gave the tag %s, and not %s", got, want)
+	next.await("the twin gives its layout", func() bool {
+		client, err := cascade.Dial(t.Context(), twin.Addr, cascade.Options{})
+		return err == nil && client.Close() == nil
+	})
+	next.check(away.Restart())
+	next.awaitRedisPort(away)
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) { // They can take seconds to meet.
+		for _, n := range []*devcluster.Node{away, twin} {
+			if got := string(next.redis(n.RESP, "CS.TAG", "r1", id).Text); strings.HasPrefix(got, id+".") && got != want {
+				t.Fatalf("beside a node that had missed the restore too, %s gave the tag %s, and not %s", n.ID, got, want)
+			}
+		}
+	}
+}
+
+func TestOneHealthyShardIsEnoughForTheFirstTagWithoutTheStore(t *testing.T) {
+	c := startHomed(t, 2, 16, placement.AllRegions)
+	want := c.tag("r1")
+	followed := map[shard.NodeID][]string{} // The keys whose shards stay healthy when that node restarts.
+	for id := range shard.ID(16) {
+		key := string(shard.KeyIn(id, 16))
+		var at struct{ Followers []struct{ ID shard.NodeID } }
+		c.check(json.Unmarshal([]byte(c.run("locate", key, "--json", "--timeout=20s")), &at))
+		for _, follower := range at.Followers {
+			followed[follower.ID] = append(followed[follower.ID], key)
+		}
+	}
+	id := slices.MinFunc(slices.Sorted(maps.Keys(followed)), func(a, b shard.NodeID) int { return len(followed[a]) - len(followed[b]) })
+	node := c.Node(id)
+	c.Controls[0].Kill()
+	for range 8 { // The node tries the shards in a random order.
+		node.Kill()
+		c.check(node.Restart())
+		c.awaitRedisPort(node)
+		c.await("a shard takes writes", func() bool { return string(c.redis(node.RESP, "SET", followed[id][0], "v").Text) == "OK" })
+		if got := string(c.redis(node.RESP, "CS.TAG", "r1", "u42").Text); got != want {
+			t.Fatalf("with %d healthy shards, it answered %q, and not %s", len(followed[id]), got, want)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -30,10 +31,10 @@ func (n *node) checkHomes(ctx context.Context, plan route.Plan) *route.Error {
 	if !n.doubtsHomes() || n.standing.othersLayout.Load() != nil {
 		return nil
 	}
-	primary, err := n.anyPrimary(ctx, plan)
-	if err != nil {
+	primary, found := n.anyPrimary(ctx, plan)
+	if !found {
 		return &route.Error{Refusal: *wire.Refuse(wire.Unavailable,
-			"%s has heard neither the control store nor a primary, so a restore may have replaced its homes: %s", n.ID, err.Reason)}
+			"%s has heard neither the control store nor the primary of a healthy shard, so a restore may have replaced its homes", n.ID)}
 	}
 	plan.Node = primary
 	result, other := n.router.Do(ctx, &wire.Request{Verb: wire.Describe}, plan), new(placement.Layout)
@@ -47,18 +48,43 @@ func (n *node) checkHomes(ctx context.Context, plan route.Plan) *route.Error {
 	return nil
 }
 
-// anyPrimary returns a node whose sync set has just confirmed that it leads a shard. Each call draws
-// the shard anew, so that one which is down does not fail them all.
-func (n *node) anyPrimary(ctx context.Context, plan route.Plan) (shard.NodeID, *route.Error) {
-	shards := n.layout.Load().Shards()
-	id := shard.ID(rand.N(shards))
+// anyPrimary returns a node whose sync set has just confirmed that it leads a shard. It tries each shard, since one node
+// can lead both healthy ones and others. The tries overlap, so that a silent node does not use up the timeout.
+func (n *node) anyPrimary(ctx context.Context, plan route.Plan) (_ shard.NodeID, found bool) {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(plan.Timeout, route.DefaultTimeout))
+	defer cancel()
+	untried, pace := rand.Perm(n.layout.Load().Shards()), time.NewTicker(nextPrimaryAfter)
+	defer pace.Stop()
+	ended, open := make(chan route.Result, len(untried)), 0
+	tryNext := func() {
+		id := shard.ID(untried[0])
+		untried, open = untried[1:], open+1
+		go func() { ended <- n.confirmPrimary(ctx, id, plan) }()
+	}
+	for tryNext(); ; {
+		select {
+		case <-pace.C:
+			if len(untried) > 0 && ctx.Err() == nil {
+				tryNext()
+			} else if open == 0 {
+				return "", false
+			}
+		case result := <-ended:
+			if open--; result.Err == nil {
+				return result.Node, true
+			}
+		}
+	}
+}
+
+// confirmPrimary has a shard's primary ask its sync set whether it still leads.
+func (n *node) confirmPrimary(ctx context.Context, id shard.ID, plan route.Plan) route.Result {
 	found := n.router.Do(ctx, &wire.Request{Verb: wire.Locate, Shard: id}, plan)
 	if found.Err != nil {
-		return "", found.Err
+		return found
 	}
 	plan.Node = found.Response.Config.Primary().Node
-	cut := n.router.Do(ctx, &wire.Request{Verb: wire.Cut, Shard: id, Keys: [][]byte{shard.KeyIn(id, shards)}}, plan)
-	return cut.Node, cut.Err
+	return n.router.Do(ctx, &wire.Request{Verb: wire.Cut, Shard: id, Keys: [][]byte{shard.KeyIn(id, n.layout.Load().Shards())}}, plan)
 }
 
 // retaggedLayout returns that primary's, if that shows a restore which this one has missed.

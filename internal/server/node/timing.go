@@ -52,8 +52,10 @@ const (
 // For homes.go.
 const (
 	adoptHomesTimeout = 5 * time.Second
-	// checkHomesTimeout bounds each request for a primary's layout, before this one refuses to vouch for its own.
-	checkHomesTimeout = time.Second
+	// checkHomesTimeout bounds the search for a primary, and then the wait for its layout, before this node refuses to vouch for its own.
+	checkHomesTimeout = 2 * time.Second
+	// nextPrimaryAfter is the pace at which that search tries further shards.
+	nextPrimaryAfter = 20 * time.Millisecond
 )
 
 // For interests.go.
