@@ -22,6 +22,7 @@ Only the pings since the standstill or the takeover count. A secondary never get
 
 **What it leaves.** A busy primary that is cut from the control store while a secondary loses power still takes about 9 s, against 4 s if it is not busy. That grace is the sound secondary's, which answers every round, and it is given once.
 
-**Cost.** None was found.
+**Cost.** If every node is busy and delays what it sends by 2.6 s, the shard has two takeovers and evicts its old primary, in five runs of five. Before, it had one takeover and no eviction. Neither build confirms much meanwhile, and both recover alike.
+With a delay of 2 s and no busy node, both builds made six takeovers in 28 s, which has not been traced. Beside nodes of c8817e44, the tester's script stops writes for under 9 s.
 
 **Tests.** `TestABusyPrimaryThatHearsOnlyPingsIsReplacedWithoutAGrace` fails without either half of the fix. `TestABusyPrimaryThatYieldsKeepsItsGraceWhileItsPingsWaitToo` fails if the earlier pings count.
