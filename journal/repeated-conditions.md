@@ -37,10 +37,11 @@ Each ran on four processors of one busy machine, with the six regions of `deploy
 | A secondary was [replaced under writes of 4,000 bytes](overload.md). | Six nodes in one region, 256 writers for 12 s, 10,680 writes a second | No member was evicted. |
 | Members were [evicted as slow](real-machines.md) after an import, after joining, and during a cut. | No, since those machines were not instrumented | [Two later rules](suspicion.md#members-that-were-taken-for-slow) address an inferred cause. |
 
-**Writes were shed after some losses of eu-west, which is not explained.** In ten of those losses, which shared their processors with other clusters, two failed 1,663 and 127 writes. The write gaps were 1.5 and 2.1 s, and write p99 after one repair was 12 s. Their codes were not kept.
+**Writes were shed after some losses of a region.** In ten of those losses, which shared their processors with other clusters, two failed 1,663 and 127 writes. The write gaps were 1.5 and 2.1 s, and write p99 after one repair was 12 s. Their codes were not kept.
 With the same seed, 126132898291610, one loss of ten then failed 150 writes after the repair, all with `OVERLOADED the shard answers more slowly than it is asked`. All three were losses of eu-west.
-That build had the [fix of the grace in a turn](bugs/busy-deaf-primary-outlasts-ten-seconds.md), and `33c9616e`, without it, failed none in ten beside it. But the second run's logs have no takeover for lack of progress, which is all that the fix changes.
-The client's limit [has shed writes after such a loss before](failure-timing.md#the-writes-that-the-client-shed-after-a-regions-loss), so look there first.
+The [fix of the grace in a turn](bugs/busy-deaf-primary-outlasts-ten-seconds.md) was suspected, wrongly. On crowded processors a tester saw it in 6 of 22 losses with that fix, 5 of 23 without, and 2 of 6 on `c8817e44`, and also for us-east.
+Two traces show [the client's limit](failure-timing.md#the-writes-that-the-client-shed-after-a-regions-loss). The failover leaves 1,300 to 1,900 writes open, full processors make writes take 0.5 to 1.1 s, and the limit falls to its floor of 64. The backlog counts against it, since only forwarders mark writes as late.
+The manual allows such shedding. All 70 runs had right answers, and the longest write gap was 6.8 s. The p99 of 12 s did not recur, the shedding while nodes restart was not traced, and no fix was tried.
 
 ## Two allowances in the checks
 
