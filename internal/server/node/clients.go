@@ -244,6 +244,8 @@ func (c *client) serveBatch() error {
 			c.startHandOver(req)
 		case req.Verb == wire.Depart:
 			c.expectDeparture(req)
+		case (req.Verb == wire.Revise || req.Verb == wire.ReviseAfresh) && c.node.mustCheckHomes():
+			c.startRevise(req)
 		case !req.IsRead():
 			if err := c.describe(req); err != nil {
 				return err

@@ -26,9 +26,12 @@ func (n *node) homes(ctx context.Context, wanted shard.Region, plan route.Plan) 
 // doubtsHomes reports that the node has not heard the control store since its start. A restore may have replaced the homes that it saved.
 func (n *node) doubtsHomes() bool { return !n.standing.heardStore.Load() && n.hasHomes() }
 
+// mustCheckHomes reports such a doubt that no primary has settled yet.
+func (n *node) mustCheckHomes() bool { return n.doubtsHomes() && n.standing.othersLayout.Load() == nil }
+
 // checkHomes asks for a primary's layout, once, if there is such a doubt. Any other node may have missed the restore too.
 func (n *node) checkHomes(ctx context.Context, plan route.Plan) *route.Error {
-	if !n.doubtsHomes() || n.standing.othersLayout.Load() != nil {
+	if !n.mustCheckHomes() {
 		return nil
 	}
 	primary, found := n.anyPrimary(ctx, plan)
@@ -103,10 +106,40 @@ func (n *node) describeLayout() ([]byte, error) {
 	return n.encodeLayout()
 }
 
-// revise answers a client that checks its layout, and with it its homes.
+// startRevise answers a client's check of its layout once the node has tried to check its homes. That can
+// take seconds, so it takes the place of a read that waits. One check serves all who are waiting for it.
+func (c *client) startRevise(inFrame *wire.Request) {
+	n := c.node
+	if !c.enter(inFrame.Verb, 0) {
+		c.out = (&wire.Response{Call: inFrame.Call, Verb: inFrame.Verb, Refusal: *n.reads.overloaded()}).Append(c.out)
+		return
+	}
+	req := &wire.Request{Call: inFrame.Call, Verb: inFrame.Verb, Version: inFrame.Version}
+	go func() {
+		defer c.leave(req.Verb, 0)
+		_, failure, _ := n.standing.homesCheck.Do("", func() (any, error) {
+			if err := n.checkHomes(context.Background(), route.Plan{Timeout: checkHomesTimeout}); err != nil {
+				return nil, errors.New(err.Reason)
+			}
+			return nil, nil
+		})
+		c.later.Lock()
+		defer c.later.Unlock()
+		if c.awaitRoom() != nil || c.ctx.Err() != nil {
+			return
+		}
+		out := n.describe(req, func() {})
+		if failure != nil && out.Code == wire.Unavailable {
+			out.Refusal = *wire.Refuse(wire.Unavailable, "cannot check its homes: %v", failure)
+		}
+		_ = c.send(out) // The connection's reader meets any error too.
+	}()
+}
+
+// revise answers a client that checks its layout, and with it its homes. It waits for no other node.
 func (n *node) revise(have shard.LayoutVersion, out *wire.Response, awaitTurn func()) error {
-	if err := n.checkHomes(context.Background(), route.Plan{Timeout: checkHomesTimeout}); err != nil {
-		out.Refusal = *wire.Refuse(wire.Unavailable, "cannot check its homes: %s", err.Reason)
+	if n.mustCheckHomes() {
+		out.Refusal = *wire.Refuse(wire.Unavailable, "%s has not checked its homes yet", n.ID)
 		return nil
 	}
 	if other := n.retaggedLayout(); other != nil && have < other.Version {

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/cascade-kv/cascade/internal/cluster/control"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/protocol/core"
@@ -28,6 +30,7 @@ type standing struct {
 	lastRunChecked atomic.Bool
 	heardStore     atomic.Bool                      // In this run.
 	othersLayout   atomic.Pointer[placement.Layout] // See checkHomes.
+	homesCheck     singleflight.Group               // See startRevise.
 
 	saving  sync.Mutex // Taken before mu, so that a status never waits for the disk.
 	mu      sync.Mutex
