@@ -59,3 +59,5 @@ CI plays each story under 25 seeds. A run of the other 75 was stopped before it 
 | `TestABacklogThatWritesWaitForIsSentOnce` | 38, 98 | [A real fault](bugs/awaited-copy-is-sent-again-and-again.md), which is fixed. It now passes 200. |
 | `TestS12ReadsGoOnWhileWritesWaitForAThirdDisk` | 36, 62, 80, 95 | The primary is paused with a write under way, whose key [nobody may serve](bugs/only-the-primary-serves-a-standstill.md). The story asked for that key too. It now requires both hosts to serve all keys but exactly those of such writes. |
 | `TestTwoStarvedMembersLeaveTheShardsToTheCalmOne` | 46, 51, 55, 77, 89, 91 | Under seed 46, the gap of 224 ms began before the story's mark, while a starved member still counted, and ended 0.5 ms after it. The story now gives that gap the same 200 ms to end, and then sets its mark. |
+
+A later run played every story under all 100 seeds, on `33c0c747`. Two failed. `TestS12WritesWaitForAThirdDisk` [was replaced](bugs/swap-wastes-an-fsync.md), and the story of a lossy region showed [an open bug](bugs/lossy-far-region-deposes-the-primary.md).
