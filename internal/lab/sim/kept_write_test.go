@@ -37,3 +37,26 @@ func TestAKeptWriteNeverHasTheVersionOfALostOne(t *testing.T) {
 func TestAKeptWriteThatWasConfirmedKeepsItsVersion(t *testing.T) {
 	tell(t, "cluster \n cut-store a \n mute * a"+primaryDiesInTwoWrites+onlyTheOldPrimaryIsLeft+"version a k => 3")
 }
+
+func TestS9APromotedCopyIsNotDamagedByAProofOfTheLostHistory(t *testing.T) {
+	tell(t, `
+		cluster nodes=4
+		put k=v                  => confirmed
+		isolate a
+		put x=1 a                => pending
+		advance 10ms
+		put y=1 a                => pending
+		advance 10ms
+		put z=1 a                => pending
+		within 5s primary!=a writable=yes
+		mend
+		drop * a Append Feed     # a hears what has been committed, and gets none of it
+		advance 2s
+		wipe b c f1
+		start b c f1
+		mend
+		promote
+		within 5s writable=yes generation=1 primary=a
+		get primary k 0s         => v
+	`)
+}

@@ -86,6 +86,9 @@ func (l *Ledger) Reach(position shard.Position) bool {
 	return n > 0
 }
 
+// DropQueued forgets the proofs that wait for their entries.
+func (l *Ledger) DropQueued() { l.queued = nil }
+
 // Want notes that somebody waits for a proof that is anchored at or after at.
 func (l *Ledger) Want(at shard.Instant) { l.wanted = max(l.wanted, at) }
 

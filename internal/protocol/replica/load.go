@@ -149,6 +149,9 @@ func (c *Copy) origin() shard.Point {
 // copy then finds its position gone, and reinstalls.
 func (c *Copy) Rebase() {
 	origin := c.origin()
+	if !c.config.Generation.Renewed() {
+		c.Proofs.DropQueued() // They name entries of the history that was given up, which this tail may contradict.
+	}
 	c.Commit(c.Last().Position)
 	c.Apply()
 	if !c.host.Fail(c.host.State.Rebase(c.ID, origin)) {
