@@ -126,6 +126,44 @@ func TestAWriteThatIsHeldOnItsWayDoesNotUndoOneRightBehindIt(t *testing.T) {
 	}
 }
 
+// The node comes to each write a little late, but too little to notice a stall. So the timeout seems to follow at once.
+func TestATimedOutWriteOverTLSThatIsReadLateDoesNotUndoALaterOne(t *testing.T) {
+	t.Parallel()
+	const late, timeout = 40 * time.Millisecond, 125 * time.Millisecond
+	bug := knownbug.Sometimes(t, "tls-timeout-passes-for-a-half-close", "ended as 'old'")
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, Faults: true, Secure: true})
+	follower := cluster.Nodes[3]
+	other, patient := dialWriter(t, cluster, cluster.Nodes[0].RESP), dialWriter(t, cluster, follower.RESP)
+	patient.play("SET warm 1 => +OK")
+	if err := follower.SetFaults(muteToAll(cluster)); err != nil {
+		t.Fatal(err)
+	}
+	keys := strings.Fields("a b c d e f g h i j")
+	for _, key := range keys {
+		c := dialWriter(t, cluster, follower.RESP)
+		follower.Pause()
+		c.send("SET " + key + " old\r\n")
+		time.Sleep(late)
+		follower.Resume()
+		time.Sleep(timeout - late)
+		_ = c.Close()
+	}
+	time.Sleep(3 * quietTime) // Far beyond the grace.
+	for _, key := range keys {
+		other.play("SET " + key + " new => +OK")
+	}
+	if err := follower.SetFaults(fault.Rules{}); err != nil {
+		t.Fatal(err)
+	}
+	patient.play("SET behind 1 => +OK")
+	time.Sleep(3 * quietTime) // For the repeats.
+	for _, key := range keys {
+		if got := other.do("GET %s", key); got != "'new'" {
+			bug.Errorf("%s ended as %s", key, got)
+		}
+	}
+}
+
 // The server comes to the connection late.
 func TestAHalfCloseOverTLSThatIsSeenLateStillWrites(t *testing.T) {
 	t.Parallel()
