@@ -1,7 +1,7 @@
 # A check of the promises after the fixes since `c8817e44`
 
 **Not every promise held.** A [timed-out write over TLS undid a later one](bugs/tls-timeout-passes-for-a-half-close.md), for one key on each of two builds. Writes also stopped once for 25.6 s. Nothing else was lost or answered wrongly.
-The only change to the product after these runs is [one that follows an accepted loss](bugs/promoted-copy-discards-itself.md).
+The last build had only short drills, in which every check held. It differs from the one before by [a fix that follows an accepted loss](bugs/promoted-copy-discards-itself.md), which no drill made.
 
 ## Clients' histories
 
@@ -13,6 +13,7 @@ The clients were the Go client, raw RESP, ioredis 5, node-redis 5, redis-py 4.3 
 |---|---|---|---|---|
 | `63bc863b` | 758,356 | 160 | 4.0 s | 8.0 s |
 | `d775136e` | 699,031 | 156 | 3.6 s | 4.0 s |
+| `3eef84ce` | 153,044 | 20 | 2.1 s | 5.3 s |
 
 Where faults overlapped, the 10 s counted only from the repair, or from when only a lasting fault remained. The stop of 25.6 s came on the first build, when a secondary was emptied, all control members restarted and the primary was paused, within 1.2 s. It looks like [a lone member's wait](bugs/k39-lone-member.md), and was not repeated.
 The checker caught all 24 errors that were planted in a record.
