@@ -12,6 +12,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -184,7 +185,11 @@ func TestASwapWaitsBehindAnotherWriteToSlowDisks(t *testing.T) {
 	if c.write(t.Context(), clientv3.OpPut("k", "")) == nil {
 		t.Log("the earlier write was not held up")
 	}
-	if _, err := c.SwapConfigs(t.Context(), last, successors(from, pair...)); err != nil {
+	_, err := c.SwapConfigs(t.Context(), last, successors(from, pair...))
+	if errors.Is(err, rpctypes.ErrLeaderChanged) { // A fitter member may take the lead at any time. A timeout still fails.
+		_, err = c.SwapConfigs(t.Context(), last, successors(from, pair...))
+	}
+	if err != nil {
 		t.Error(err)
 	}
 }
