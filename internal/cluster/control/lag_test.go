@@ -177,6 +177,8 @@ func TestASwapWaitsBehindAnotherWriteToSlowDisks(t *testing.T) {
 	join(t, c, 0, 0)
 	watch(t, c)(3)
 	from, last := readAll(t, c, 1), lastRestart(t, c)
+	server := s.servers[0].Load()
+	leader, term := server.Lead(), server.Term()
 	for i := range s.servers {
 		writes := s.servers[i].Load().Backend().BatchTx()
 		writes.LockOutsideApply()
@@ -186,7 +188,8 @@ func TestASwapWaitsBehindAnotherWriteToSlowDisks(t *testing.T) {
 		t.Log("the earlier write was not held up")
 	}
 	_, err := c.SwapConfigs(t.Context(), last, successors(from, pair...))
-	if errors.Is(err, rpctypes.ErrLeaderChanged) { // A fitter member may take the lead at any time. A timeout still fails.
+	// A fitter member may take the lead at any time. A roll that is only too old gets the same error, and must fail the test.
+	if errors.Is(err, rpctypes.ErrLeaderChanged) && (server.Lead() != leader || server.Term() != term) {
 		_, err = c.SwapConfigs(t.Context(), last, successors(from, pair...))
 	}
 	if err != nil {
