@@ -45,13 +45,6 @@ func claimFree(nodes, controls int) (int, claim, error) {
 	return 0, nil, fmt.Errorf("found no free range of ports: %w", err)
 }
 
-// ClaimAddr returns a loopback address that no other claim or outgoing connection
-// takes until release, for a process that is not part of a cluster.
-func ClaimAddr() (addr string, release func(), err error) {
-	base, held, err := claimFree(0, 1)
-	return hostPort(loopback, base), held.release, err
-}
-
 // stoppedClusters has the claims of the clusters that this program has stopped. A folder remembers its
 // ports, so they stay claimed for as long as it exists, and it or a copy can be started again.
 var stoppedClusters = keptClaims{byBase: map[int]keptClaim{}}

@@ -100,14 +100,13 @@ func WaitReady(t testing.TB, c *devcluster.Cluster) {
 	}
 }
 
-// FreeAddr returns an address that stays free for the test, even while nothing
+// FreeAddr returns an address that no other test gets, even while nothing
 // listens on it. A port from the system could go to another test's connection.
 func FreeAddr(t testing.TB) string {
 	t.Helper()
-	addr, release, err := devcluster.ClaimAddr()
+	addr, err := devcluster.ClaimAddr()
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(release)
 	return addr
 }

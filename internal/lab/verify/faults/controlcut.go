@@ -42,7 +42,7 @@ func (n *nemesis) controlCut() {
 
 // relayTo moves a control member to another peer port, and puts a relay at its own.
 func (n *nemesis) relayTo(member *devcluster.Process) (r *relay, remove func(), err error) {
-	hidden, release, err := devcluster.ClaimAddr()
+	hidden, err := devcluster.ClaimAddr()
 	if err != nil {
 		return nil, nil, err
 	}
@@ -51,7 +51,6 @@ func (n *nemesis) relayTo(member *devcluster.Process) (r *relay, remove func(), 
 	member.Terminate()
 	listener, err := net.Listen("tcp", known)
 	if err != nil {
-		release()
 		return nil, nil, err
 	}
 	ctx, stop := context.WithCancel(n.ctx)
@@ -63,7 +62,6 @@ func (n *nemesis) relayTo(member *devcluster.Process) (r *relay, remove func(), 
 		member.Terminate()
 		stop()
 		r.running.Wait()
-		release()
 		*listen = known
 		n.restart(member)
 		n.awaitVotes()
