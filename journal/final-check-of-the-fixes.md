@@ -1,6 +1,6 @@
 # A check of the promises after the fixes since `c8817e44`
 
-**Not every promise held.** A [timed-out write over TLS undid a later one](bugs/tls-timeout-passes-for-a-half-close.md), for one key on each of two builds. Writes also stopped once for 25.6 s. Nothing else was lost or answered wrongly.
+**Not every promise held.** A [timed-out write over TLS undid a later one](bugs/tls-timeout-passes-for-a-half-close.md), for one key on each of two builds. That has since been fixed. Writes also stopped once for 25.6 s. Nothing else was lost or answered wrongly.
 The last build had only short drills, in which every check held. It differs from the one before by [a fix that follows an accepted loss](bugs/promoted-copy-discards-itself.md), which no drill made.
 
 ## Clients' histories

@@ -26,6 +26,6 @@ None closes the gap. With no grace at all, 10 of the test's 24 keys still went b
 A plain close within 0.1 s of a command is the same packet as the half-close of `nc`, whose write is promised to run. So the server repeats that write, whatever the primary has refused.
 A stricter rule would help only a client that resets or has a far server, and every hot key would pay for it.
 
-Give a client a timeout of over 0.1 s, or [0.3 s with TLS](tls-timeout-passes-for-a-half-close.md), and servers of one region, and use `IFVERSION` on keys that others write.
+Give a client a timeout of over 0.1 s and servers of one region, and use `IFVERSION` on keys that others write.
 
 **Test.** `TestAWriteThatIsHeldOnItsWayDoesNotUndoOneRightBehindIt`, which is expected to fail.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/net/poll"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // Adopt moves the socket of a Redis client's connection to package poll, if it can. Nobody may be
@@ -62,6 +63,14 @@ func Unpark(nc net.Conn) {
 	if polled, ok := bare(nc).(*poll.Socket); ok {
 		polled.Unpark()
 	}
+}
+
+// InputSince is poll.Socket.InputSince for any connection. It reports false for one that has not been adopted.
+func InputSince(nc net.Conn) (shard.Instant, bool) {
+	if polled, ok := bare(nc).(*poll.Socket); ok {
+		return polled.InputSince(), true
+	}
+	return 0, false
 }
 
 // OnStall is poll.Socket.OnStall for any connection. It reports false for one that has not been adopted.

@@ -26,6 +26,8 @@ const (
 type loop struct {
 	brisk, thin, shutter, timer int
 
+	looking sync.RWMutex // Read-locked while events are in hand, for Sweep.
+
 	mu      sync.Mutex
 	sockets []*Socket // By descriptor.
 }
@@ -67,7 +69,7 @@ func start() *loop {
 // Adopt moves a connection to the loop and closes tcp, which nobody else may be using. If
 // it cannot, it returns nil and leaves tcp as it was.
 func Adopt(tcp *net.TCPConn, pace Pace) *Socket {
-	l, s := start(), &Socket{local: tcp.LocalAddr(), remote: tcp.RemoteAddr(), pace: pace}
+	l, s := start(), &Socket{local: tcp.LocalAddr(), remote: tcp.RemoteAddr(), pace: pace, in: direction{ready: true}}
 	raw, err := tcp.SyscallConn()
 	if l == nil || err != nil {
 		return nil
@@ -177,8 +179,27 @@ func lookAgain() {
 	}
 }
 
+// Sweep notices all input that has come, so that InputSince can date what comes later.
+func Sweep() {
+	starting.Lock()
+	l := running
+	if starting.Unlock(); l == nil {
+		return
+	}
+	began := clock.Now()
+	for _, set := range []int{l.brisk, l.thin} {
+		w := watcher{loop: l, set: set}
+		w.look()
+	}
+	l.looking.Lock() // Another watcher may have taken some of the events.
+	defer l.looking.Unlock()
+	sweptAt.Store(max(sweptAt.Load(), int64(began)))
+}
+
 // look starts the work of every socket that is ready. It does not wait.
 func (w *watcher) look() {
+	w.looking.RLock()
+	defer w.looking.RUnlock()
 	for more := true; more; {
 		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.set), uintptr(unsafe.Pointer(&w.events)), eventsAtOnce, 0, 0, 0)
 		if errno == unix.EINTR {
@@ -213,7 +234,7 @@ func (w *watcher) notice(s *Socket, events uint32, now shard.Instant) {
 	if s.pace == ByTicks && !s.in.ready && s.habit.hear(now) {
 		w.move(s)
 	}
-	s.in.ready = true
+	s.in.readySince, s.in.ready = s.in.since(), true
 	if s.in.wake(); s.resume != nil {
 		w.ready, s.resume = append(w.ready, s.resume), nil
 	}

@@ -10,3 +10,6 @@ func Adopt(*net.TCPConn, Pace) *Socket { return nil }
 func (s *Socket) free() {}
 
 func lookAgain() {}
+
+// Sweep has no sockets to look at.
+func Sweep() {}

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // Socket is a TCP connection that the runtime does not watch. It is a net.Conn and a syscall.Conn.
@@ -33,6 +35,9 @@ type direction struct {
 	deadline time.Time
 	changed  chan struct{} // Nil unless a goroutine waits.
 	ready    bool          // A system call may get further than the last one did.
+
+	// For InputSince. Nothing came before these that makes it ready, or that the last system call met.
+	readySince, triedSince shard.Instant
 }
 
 func (d *direction) wake() {
@@ -64,7 +69,7 @@ func (s *Socket) hasInput() bool {
 func (s *Socket) LeftInput() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.in.ready = true
+	s.in.ready, s.in.readySince = true, s.in.triedSince
 }
 
 // Unpark has a worker call resume now, if the Socket is parked.
@@ -93,6 +98,7 @@ func (s *Socket) retry(d *direction, try func(fd uintptr) bool) error {
 		case !d.deadline.IsZero() && time.Until(d.deadline) <= 0:
 			return os.ErrDeadlineExceeded
 		}
+		d.triedSince = d.since()
 		if d.ready = false; s.use(try) {
 			return nil
 		}

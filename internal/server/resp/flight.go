@@ -73,7 +73,7 @@ func (p *presence) copyOf(c *presence) {
 	p.socket, p.pauses, p.movedAt, p.checkedTo = c.socket, c.pauses, c.movedAt, c.checkedTo
 	p.owedSince, p.excused = c.owedSince, c.excused
 	p.hungUp, p.timedOut, p.overdue = c.hungUp, c.timedOut, c.overdue
-	p.secure, p.unclear, p.heardAt, p.yieldsAt = c.secure, c.unclear, c.heardAt, c.yieldsAt
+	p.secure, p.unclear, p.heardAt, p.cameAt, p.yieldsAt = c.secure, c.unclear, c.heardAt, c.cameAt, c.yieldsAt
 	p.killed.Store(c.killed.Load())
 }
 

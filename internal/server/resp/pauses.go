@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cascade-kv/cascade/internal/net/poll"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
@@ -19,9 +20,12 @@ type pauses struct {
 	stalledAt      atomic.Int64 // The end of the last gap that could outlast a short timeout.
 }
 
-func (p *pauses) watch(ctx context.Context) {
+// watch also keeps the dates of input near, if clients use TLS.
+func (p *pauses) watch(ctx context.Context, secure bool) {
 	for clock.Sleep(ctx, pulsePeriod) == nil {
-		p.beat()
+		if p.beat(); secure {
+			poll.Sweep()
+		}
 	}
 }
 

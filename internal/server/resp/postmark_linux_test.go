@@ -130,7 +130,6 @@ func TestAWriteThatIsHeldOnItsWayDoesNotUndoOneRightBehindIt(t *testing.T) {
 func TestATimedOutWriteOverTLSThatIsReadLateDoesNotUndoALaterOne(t *testing.T) {
 	t.Parallel()
 	const late, timeout = 40 * time.Millisecond, 125 * time.Millisecond
-	bug := knownbug.Sometimes(t, "tls-timeout-passes-for-a-half-close", "ended as 'old'")
 	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, Faults: true, Secure: true})
 	follower := cluster.Nodes[3]
 	other, patient := dialWriter(t, cluster, cluster.Nodes[0].RESP), dialWriter(t, cluster, follower.RESP)
@@ -159,9 +158,92 @@ func TestATimedOutWriteOverTLSThatIsReadLateDoesNotUndoALaterOne(t *testing.T) {
 	time.Sleep(3 * quietTime) // For the repeats.
 	for _, key := range keys {
 		if got := other.do("GET %s", key); got != "'new'" {
-			bug.Errorf("%s ended as %s", key, got)
+			t.Errorf("%s ended as %s", key, got)
 		}
 	}
+}
+
+// endOfTLS stands for the bytes that come with a hang-up.
+const endOfTLS = "\r\n"
+
+// newPolled is a client of a server that takes it to have TLS, and a way to accept it.
+func newPolled(t *testing.T) (u unserved, accept func() *conn) {
+	u = newUnserved(t, Options{Authorize: func(string) auth.Access { return auth.ReadWrite }})
+	u.socket = link.Adopt(u.socket)
+	t.Cleanup(func() { _ = u.socket.Close() })
+	return u, func() *conn {
+		c := u.accept()
+		c.presence.pauses = new(pauses) // Only this connection is late, and the pulse shows nothing.
+		return c
+	}
+}
+
+// takeBatch reads what has come, and looks at the client as a write does.
+func takeBatch(t *testing.T, c *conn) {
+	if err := c.receive(); err != nil {
+		t.Fatal(err)
+	}
+	c.presence.beginBatch(false)
+	c.presence.ask()
+}
+
+// A slow machine only makes these timeouts longer.
+func TestATimeoutOverTLSIsNoHalfCloseHoweverLateItsWriteIsRead(t *testing.T) {
+	t.Parallel()
+	for _, story := range []string{
+		"accept login write wait read wait end hang-up",
+		"accept login write wait wait end read hang-up",
+		"accept login write wait wait end hang-up read",
+		"write wait accept read wait end hang-up",
+		"write wait wait end hang-up accept read",
+	} {
+		t.Run(story, func(t *testing.T) {
+			t.Parallel()
+			u, accept := newPolled(t)
+			var c *conn
+			arrive := func(input string) {
+				before := link.CallerOf(u.socket).Received
+				u.send(input)
+				eventually(t, "the input has come", func() bool { return link.CallerOf(u.socket).Received > before })
+			}
+			steps := map[string]func(){
+				"accept":  func() { c = accept() },
+				"login":   func() { u.send("AUTH token\r\n"); c.serveBatch() },
+				"write":   func() { arrive("SET k old\r\n") },
+				"wait":    func() { time.Sleep(3 * quietTime / 4) },
+				"read":    func() { takeBatch(t, c) },
+				"end":     func() { arrive(endOfTLS) },
+				"hang-up": func() { u.hangUp(t) },
+			}
+			for step := range strings.FieldsSeq(story) {
+				steps[step]()
+			}
+			if c.presence.ask(); !c.presence.mayHaveLeft() {
+				t.Error("the client was taken for a script")
+			}
+		})
+	}
+}
+
+// A stall of the machine rightly leaves a doubt, so one clear case is enough.
+func TestAHalfCloseOverTLSOnAnIdleConnectionLeavesNoDoubt(t *testing.T) {
+	t.Parallel()
+	eventually(t, "a script is known for one", func() bool {
+		u, accept := newPolled(t)
+		c := accept()
+		u.send("AUTH token\r\n")
+		c.serveBatch()
+		resumed := make(chan struct{})
+		if !link.Park(u.socket, func() { close(resumed) }) {
+			t.Fatal("the connection was not parked")
+		}
+		time.Sleep(2 * quietTime)
+		u.send("SET k 1\r\n" + endOfTLS)
+		u.hangUp(t)
+		<-resumed
+		takeBatch(t, c)
+		return !c.presence.mayHaveLeft()
+	})
 }
 
 // The server comes to the connection late.
@@ -180,7 +262,7 @@ func TestAHalfCloseOverTLSThatIsSeenLateStillWrites(t *testing.T) {
 // The server is slow over a script's first part. Then comes the rest of the script, or only what stands for the end of TLS.
 func TestTheEndOfALongScriptOverTLSIsToldFromATimeout(t *testing.T) {
 	t.Parallel()
-	for rest, unclear := range map[string]bool{strings.Repeat("SET b 1\r\n", 100): false, "\r\n": true} {
+	for rest, unclear := range map[string]bool{strings.Repeat("SET b 1\r\n", 100): false, endOfTLS: true} {
 		u := newUnserved(t, Options{Authorize: func(string) auth.Access { return auth.ReadWrite }})
 		c := u.accept()
 		p := &c.presence

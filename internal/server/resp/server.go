@@ -188,7 +188,7 @@ func NewServer(opts Options) *Server {
 	s.ctx, s.abort = context.WithCancel(context.Background())
 	s.pauses.hidden = opts.HiddenPauses
 	s.pauses.beat()
-	go s.pauses.watch(s.ctx)
+	go s.pauses.watch(s.ctx, opts.Authorize != nil)
 	return s
 }
 

@@ -34,6 +34,7 @@ type patience struct {
 	lateEnd  offset // The commands before this have waited while a request took nearly all its time.
 
 	heardAt            shard.Instant // When the last bytes before its hang-up came, at the earliest.
+	cameAt             shard.Instant // When its last command came over TLS, at the earliest.
 	postedAt, yieldsAt shard.Instant // Of its last postmark.
 	inflow             inflow
 }
@@ -62,6 +63,21 @@ func (p *presence) beginBatch(backlogged bool) {
 	}
 	p.drained = p.backlogged && !backlogged
 	p.batchAt, p.backlogged, p.excusedInBatch = p.movedAt, backlogged, 0
+	p.dateCommands()
+}
+
+// dateCommands follows a read, which may be long after its commands came.
+func (p *presence) dateCommands() {
+	if !p.secure {
+		return
+	}
+	since, known := link.InputSince(p.socket)
+	if !known { // Only the server's pulse then shows a delay.
+		since = p.movedAt
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.cameAt = max(p.cameAt, since)
 }
 
 func (p *presence) slow() bool { return clock.Now().Sub(p.owedSince) > slowPipeline }
@@ -72,18 +88,26 @@ func (p *presence) ask() (caller link.Caller, quit bool) {
 	caller = link.CallerOf(p.socket)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	lastBytesAt := asked.Add(-caller.Silent - kernelTick)
+	// The kernel's date is nearer. But after quietTime it could be that of the end of TLS, just ahead of a timeout's hang-up.
+	if p.secure && !caller.Gone && clock.Now().Sub(p.cameAt) <= quietTime {
+		p.cameAt = max(p.cameAt, lastBytesAt)
+	}
 	if caller.Gone && !p.hungUp {
 		p.hungUp, p.timedOut, p.overdue = true, caller.Silent-max(p.excused, caller.Unheard) > quietTime, clock.Now().Sub(p.owedSince)-p.excused > longGap
-		p.heardAt = asked.Add(-caller.Silent - kernelTick)
+		p.heardAt = lastBytesAt
 		p.inflow.count(asked, caller)
-		p.unclear = p.secure && !p.endedPromptly()
+		p.unclear = p.secure && !p.endedPromptly(clock.Now().Sub(asked))
 	}
 	return caller, caller.Reset || p.timedOut
 }
 
 // endedPromptly reports that the last bytes are known to have come right behind a command.
-func (p *presence) endedPromptly() bool {
-	prompt := p.heardAt.Sub(p.owedSince).Abs() <= quietTime || p.inflow.after != 0 && p.heardAt.Sub(p.inflow.after) <= quietTime
+// It takes how long the kernel was asked for, by which heardAt may be early.
+func (p *presence) endedPromptly(asking time.Duration) bool {
+	endedAt := p.heardAt.Add(asking)
+	short := endedAt.Sub(p.owedSince).Abs() <= quietTime && endedAt.Sub(p.cameAt) <= quietTime
+	prompt := short || p.inflow.after != 0 && endedAt.Sub(p.inflow.after) <= quietTime
 	return prompt && !p.pauses.stalledSince(p.owedSince.Add(-quietTime))
 }
 
