@@ -6,4 +6,7 @@ Status: fixed.
 
 **Cause.** A fitter member took the lead while the swap was under way, and etcd answered "leader changed". The test took any error for the timeout that it guards against.
 
-**Fix.** `TestASwapWaitsBehindAnotherWriteToSlowDisks` sends the swap once more after that error, if the lead has really moved. A second reader asked for that condition, since a roll that is too old gets the same error. A timeout still fails it. The product did not change, and the failure was not provoked again.
+**Fix.** In `TestASwapWaitsBehindAnotherWriteToSlowDisks`, no member asks for the lead, and any error fails the test. Other tests cover a lead that moves. The product did not change.
+
+**What failed.** The first fix sent the swap once more after "leader changed", if the lead had really moved. Its second reader saw that a moved lead can also end in `errNoRoll`.
+The failure was never provoked again, so the cause is read from the code and from the error. Starving the test of processors only made it fail in its set-up.

@@ -12,7 +12,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -171,14 +170,16 @@ func TestASwapOutlastsALostLeaderBesideAStarvedMember(t *testing.T) {
 
 func TestASwapWaitsBehindAnotherWriteToSlowDisks(t *testing.T) {
 	t.Parallel()
-	s := newTrio(t)
+	s := planTrio(t)
+	for i := range s.members {
+		s.members[i].estimateEvery = time.Hour // No member asks for the lead, since a swap that meets a new leader rightly fails.
+	}
+	s.start(0, 1, 2)
 	s.awaitWhole()
 	c := s.dial(0)
 	join(t, c, 0, 0)
 	watch(t, c)(3)
 	from, last := readAll(t, c, 1), lastRestart(t, c)
-	server := s.servers[0].Load()
-	leader, term := server.Lead(), server.Term()
 	for i := range s.servers {
 		writes := s.servers[i].Load().Backend().BatchTx()
 		writes.LockOutsideApply()
@@ -187,12 +188,7 @@ func TestASwapWaitsBehindAnotherWriteToSlowDisks(t *testing.T) {
 	if c.write(t.Context(), clientv3.OpPut("k", "")) == nil {
 		t.Log("the earlier write was not held up")
 	}
-	_, err := c.SwapConfigs(t.Context(), last, successors(from, pair...))
-	// A fitter member may take the lead at any time. A roll that is only too old gets the same error, and must fail the test.
-	if errors.Is(err, rpctypes.ErrLeaderChanged) && (server.Lead() != leader || server.Term() != term) {
-		_, err = c.SwapConfigs(t.Context(), last, successors(from, pair...))
-	}
-	if err != nil {
+	if _, err := c.SwapConfigs(t.Context(), last, successors(from, pair...)); err != nil {
 		t.Error(err)
 	}
 }
