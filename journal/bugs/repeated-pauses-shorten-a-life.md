@@ -1,6 +1,6 @@
 # Answers from before a short pause shorten a key's life
 
-Status: open.
+Status: fixed.
 
 **Found by** one new seed of the simulator's main mixture, 1535596096. It has not been tried on real processes.
 
@@ -29,4 +29,9 @@ The one run that no rule changes has a wrong host, two hosts whose every answer 
 
 Holding the write for both members was not built. It would stop such writes whenever one member is silent and the other's clock is a few milliseconds ahead.
 
-**Test.** `TestRepeatedPausesOfSeveralMachinesShortenNoLife` plays that seed, and is expected to fail.
+**Fix.** The last rule of the table, in `doubtLimit`. It can only raise the time from which a life counts, to one that some clock has shown within 0.5 s of the vote. It ends no life and changes no message.
+
+**Cost.** A clock that is under 0.5 s ahead lengthens lives by its lead, from when it is first heard until another host has answered, and while the other hosts' answers take longer than that lead.
+
+**Tests.** `TestRepeatedPausesOfSeveralMachinesShortenNoLife` plays that seed. `TestW3AnAnswerFromBeforeAPauseShortensNoLife` has both ways as stories, and `TestAnswersFromBeforeAPauseRuleOutNoLaterOne` has the clocks alone.
+`TestAClockThatIsALittleAheadIsRuledOutByTheNextAnswer` bounds the cost.

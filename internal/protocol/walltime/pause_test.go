@@ -79,3 +79,46 @@ func TestAPauseThatOnlyItsOwnWallClockShowsShortensNoLife(t *testing.T) {
 		t.Errorf("a life counts from %d ms ago", before+pause-from)
 	}
 }
+
+// stop lets time pass that the node's monotonic clock does not count.
+func (o *observer) stop(d time.Duration) { o.elapsed, o.lost = o.elapsed+d, o.lost+d }
+
+func TestAnswersFromBeforeAPauseRuleOutNoLaterOne(t *testing.T) {
+	const pause = 234 * time.Millisecond
+	for name, c := range map[string]struct {
+		skews []time.Duration // Before the pause.
+		own   time.Duration   // After it.
+		slow  bool            // Another host answers too, so slowly that its earlier answer narrows that one.
+	}{
+		"its wall clock is behind":    {skews: []time.Duration{-year, 0}, own: -year},
+		"its wall clock stops too":    {skews: []time.Duration{0, 0}, own: -pause},
+		"an old answer narrows a new": {skews: []time.Duration{0, 0}, own: -pause, slow: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var o observer
+			o.vote(c.skews...)
+			o.stop(pause)
+			o.hear("not heard before", 0, time.Millisecond, time.Millisecond)
+			o.Vote(o.now(), o.wall(c.own))
+			if c.slow {
+				o.hear("0", 0, 0, 2*pause)
+				o.Vote(o.now(), o.wall(c.own))
+			}
+			o.wantNoShortLife(t, c.own, o.elapsed)
+		})
+	}
+}
+
+func TestAClockThatIsALittleAheadIsRuledOutByTheNextAnswer(t *testing.T) {
+	const little = Tolerance * 4 / 5
+	var o observer
+	o.vote(0, 0, little)
+	for range 3 {
+		o.hear("0", 0, time.Millisecond, time.Millisecond)
+		o.hear("1", little, time.Millisecond, time.Millisecond)
+		o.Vote(o.now(), o.wall(0))
+		if long := o.Bounds(o.now(), o.wall(0)).Latest - o.wall(0); long > 5 {
+			t.Fatalf("it sets lives %d ms long", long)
+		}
+	}
+}
