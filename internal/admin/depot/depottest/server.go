@@ -98,11 +98,22 @@ func newBucket(t testing.TB, url, prefix string, patience time.Duration) depot.S
 	return store
 }
 
-func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
-	data, err := io.ReadAll(r.Body)
-	if err == nil && strings.HasPrefix(r.Header.Get("X-Amz-Content-Sha256"), "STREAMING") {
-		data, err = io.ReadAll(httputil.NewChunkedReader(bytes.NewReader(data)))
+// readBody decodes a request as it comes, into one buffer. A client takes any work after its last byte for a stall.
+func readBody(r *http.Request) ([]byte, error) {
+	var body io.Reader = r.Body
+	if strings.HasPrefix(r.Header.Get("X-Amz-Content-Sha256"), "STREAMING") {
+		body = httputil.NewChunkedReader(body)
 	}
+	data := bytes.NewBuffer(make([]byte, 0, r.ContentLength+bytes.MinRead))
+	if _, err := data.ReadFrom(body); err != nil {
+		return nil, err
+	}
+	_, err := io.Copy(io.Discard, r.Body) // Only then does the server notice a client that leaves.
+	return data.Bytes(), err
+}
+
+func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
+	data, err := readBody(r)
 	if err != nil {
 		panic(http.ErrAbortHandler)
 	}
