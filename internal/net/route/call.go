@@ -27,6 +27,9 @@ type Plan struct {
 	// Postmark, if set beside Wanted, gives a write its postmark, and a new one whenever it has been overtaken. The
 	// write fails if that yields no later than the last. See postmark.go.
 	Postmark func(grace time.Duration) shard.Postmark
+	// Stopped, if set beside Postmark, is told that the clock may have stopped since the write's postmark,
+	// before Postmark and Wanted are asked again. See stops.go.
+	Stopped func()
 	// AskAlways has Wanted asked before quick repeats too. They only seem quick if a pause has stopped the clock.
 	AskAlways bool
 	// Audience, if set, is for a Get with queries. It is asked under the router's lock. Do takes it from its context.

@@ -135,7 +135,9 @@ func (s *stamper) append(frame []byte, c *call) []byte {
 func (r *Router) greeted(p *peer, n *connection, conn *link.Conn, welcome link.Welcome) {
 	r.mu.Lock()
 	defer r.unlock()
-	n.clock = newNodeClock(sample{welcome.Asked, welcome.Clock, r.now()})
+	first := sample{welcome.Asked, welcome.Clock, r.now()}
+	n.clock = newNodeClock(first)
+	r.stops.observe(first, welcome.Wall)
 	n.clock.lead, n.clock.shared = lead{welcome.Wall, n.clock.steadySince}, r.sharesMachine(p, welcome)
 	n.greeted, n.link, n.owedFrom = true, conn, 0
 	n.takesWithdrawals = welcome.Level >= shard.Level4
@@ -158,10 +160,21 @@ func (r *Router) sampleClock(p *peer, now shard.Instant) {
 		defer r.unlock()
 		k.asking, k.askAt = false, now.Add(sampleEvery)
 		if result.Err == nil && result.Response.Clock != 0 {
-			k.observe(sample{now, result.Response.Clock, r.now()})
-			k.lead = lead{result.Response.Wall, r.now()}
+			r.takeSample(k, sample{now, result.Response.Clock, r.now()}, result.Response.Wall)
 		}
 	}), now), now)
+}
+
+// takeSample takes a reading after the greeting's. The clock of another machine shows exactly whether ours
+// has stopped, so its time of day is then not asked.
+func (r *Router) takeSample(k *nodeClock, s sample, wall shard.WallTime) {
+	steadySince := k.steadySince
+	if k.observe(s); k.steadySince != steadySince {
+		r.stops.lastBy = k.steadySince
+	}
+	if k.lead = (lead{wall, s.answered}); k.shared || k.steadySince != steadySince {
+		r.stops.observe(s, wall)
+	}
 }
 
 // doubtClock asks for another sample, after a refusal that a poor one may have caused.

@@ -284,6 +284,8 @@ func (r *Router) pack(p *peer, n *connection, frame []byte) []byte {
 				r.fail(c, refuse(wire.Unavailable, "%s must hear from the client again before it forwards to %s", cmp.Or(r.opts.Self, "the gateway"), p.ID))
 			case c.verb == wire.Change && c.outlived(n.clock.lead):
 				r.fail(c, refuse(wire.Unknown, "the write may or may not have committed: its sender was paused for too long to repeat it"))
+			case times.postmarks && !r.stops.renewPostmark(c):
+				r.fail(c, refuse(wire.Unavailable, "the write's server was paused, and its client may have given it up"))
 			default:
 				a.stage, frame = sent, times.append(frame, c)
 			}

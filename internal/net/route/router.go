@@ -91,6 +91,7 @@ type Router struct {
 	agenda      agenda
 	budget      budget
 	crowd       crowd
+	stops       stops
 	deniedBy    []shard.NodeID // Since any node last answered.
 	nextRefresh shard.Instant  // Before this, no layout is fetched.
 	refreshes   int            // Fetches since the last that succeeded.
@@ -117,6 +118,7 @@ func New(layout *placement.Layout, opts Options) *Router {
 	r.phase = shard.Instant(binary.LittleEndian.Uint32(r.nonce[:]))
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.budget = newBudget(r.now())
+	r.stops.most = lead{when: r.now(), wall: clock.Wall()} // In this order, a delay between them looks like no stop.
 	r.agenda.timer = time.AfterFunc(time.Hour, r.tick)
 	r.agenda.timer.Stop()
 	r.adopt(layout)

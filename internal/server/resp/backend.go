@@ -202,7 +202,7 @@ func (b *backend) change(ctx context.Context, id shard.ID, writes []shard.Write,
 	req.Write.Urgent = urgent
 	plan := route.Plan{AskAlways: b.gateway}
 	if by != nil {
-		plan.Wanted, plan.Postmark = by.waits, by.postmark
+		plan.Wanted, plan.Postmark, plan.Stopped = by.waits, by.postmark, by.clockStopped
 	}
 	end := b.router.Do(ctx, &req, plan)
 	answers := end.Response.Parts

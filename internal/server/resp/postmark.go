@@ -16,6 +16,16 @@ import (
 type author interface {
 	waits() bool
 	postmark(grace time.Duration) shard.Postmark
+	clockStopped()
+}
+
+// clockStopped takes any hang-up for a timeout, since nothing can tell how long after its command it came.
+func (l *lane) clockStopped() {
+	p := l.client
+	caller, _ := p.ask()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.timedOut = p.timedOut || caller.Gone
 }
 
 func (l *lane) postmark(grace time.Duration) shard.Postmark {
@@ -51,6 +61,12 @@ func (p *presence) mayHaveLeft() bool {
 func (w *pooledWrite) waits() bool {
 	w.deserted = w.deserted || slices.ContainsFunc(w.lanes, func(l *lane) bool { return !l.waits() || l.client.mayHaveLeft() })
 	return !w.deserted
+}
+
+func (w *pooledWrite) clockStopped() {
+	for _, l := range w.lanes {
+		l.clockStopped()
+	}
 }
 
 // postmark goes at first by the earliest look at a client. Before a later one counts, waits looks at them all.

@@ -107,7 +107,7 @@ func (p *presence) ask() (caller link.Caller, quit bool) {
 func (p *presence) endedPromptly(asking time.Duration) bool {
 	endedAt := p.heardAt.Add(asking)
 	short := endedAt.Sub(p.owedSince).Abs() <= quietTime && endedAt.Sub(p.cameAt) <= quietTime
-	prompt := short || p.inflow.after != 0 && endedAt.Sub(p.inflow.after) <= quietTime
+	prompt := short || p.inflow.after != 0 && endedAt.Sub(p.inflow.after).Abs() <= quietTime
 	return prompt && !p.pauses.stalledSince(p.owedSince.Add(-quietTime))
 }
 
