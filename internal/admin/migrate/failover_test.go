@@ -254,10 +254,7 @@ func TestAPausedImportDoesNotCountAsAConnectedReplica(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.Always(t, "import-counts-as-a-connected-replica", "took a write with no replica")
 	p, mover := startGuardedPair(t, startTarget(t))
-	must(t, mover.Process.Signal(syscall.SIGSTOP))
-	var state syscall.WaitStatus
-	_, err := syscall.Wait4(mover.Process.Pid, &state, syscall.WUNTRACED, nil)
-	must(t, err)
+	mover.pause()
 	run(t.Context(), p.replica, "REPLICAOF NO ONE")
 	eventually(t, "the replica has left", func() bool { return !strings.Contains(p.primary.Info(t.Context()).Val(), "port="+p.replica.port) })
 	writer := p.primary.Conn()

@@ -172,6 +172,16 @@ func (r importRun) awaitReports(more int) {
 	})
 }
 
+// pause returns once the import stands still, since the signal takes a while to reach every thread.
+func (r importRun) pause() {
+	must(r.t, r.Process.Signal(syscall.SIGSTOP))
+	var state syscall.WaitStatus
+	_, err := syscall.Wait4(r.Process.Pid, &state, syscall.WUNTRACED, nil)
+	if must(r.t, err); !state.Stopped() {
+		r.t.Fatalf("the import has ended:\n%s", r.output())
+	}
+}
+
 // selfSigned returns a file with a key, and a certificate that serves as its own authority.
 func selfSigned(t *testing.T) string {
 	public, private, err := ed25519.GenerateKey(nil)
@@ -203,7 +213,9 @@ func TestFollowingAServerWithTLSAndAPassword(t *testing.T) {
 	// These expire in Cascade before it hears that they live on.
 	run(ctx, from, "HSET revived a 1", "PEXPIRE revived 2000", "SET counted 5 PX 2000", "SET copied 1")
 	eventually(t, "they are copied", func() bool { return cluster.redis.Exists(ctx, "copied").Val() == 1 })
-	must(t, mover.Process.Signal(syscall.SIGSTOP))
+	run(ctx, from, "SET settled 1") // A round's keys arrive in any order, but all before those of the next.
+	eventually(t, "their round has ended", func() bool { return cluster.redis.Exists(ctx, "settled").Val() == 1 })
+	mover.pause()
 	run(ctx, from, "HSET revived b 2", "PERSIST revived", "INCR counted", "EXPIRE counted 900")
 	eventually(t, "they have expired", func() bool { return cluster.redis.Exists(ctx, "revived", "counted").Val() == 0 })
 	must(t, mover.Process.Signal(syscall.SIGCONT))
