@@ -8,7 +8,7 @@ import (
 
 // Caller is what the kernel knows of the other end of a connection, whatever is still unread.
 type Caller struct {
-	Gone  bool          // It has closed or reset the connection.
+	Gone  bool          // It has closed or reset the connection, or a read has met its end of TLS.
 	Reset bool          // It can no longer read either.
 	Trip  time.Duration // The quickest so far. An average would count delayed acknowledgements.
 	// Unanswered is the time since it was last sent anything, or else since it connected.
@@ -35,7 +35,22 @@ const (
 // CallerOf returns the zero Caller where the kernel does not tell.
 func CallerOf(nc net.Conn) (caller Caller) {
 	withSocket(nc, func(fd int) { caller = askKernel(fd) })
+	caller.Gone = caller.Gone || endedTLS(nc)
 	return caller
+}
+
+func endedTLS(nc net.Conn) bool {
+	switch c := nc.(type) {
+	case *guest:
+		return endedTLS(c.Conn)
+	case *faultyConn:
+		return endedTLS(c.Conn)
+	case batching:
+		return c.records.ended.Load()
+	case *secureConn:
+		return c.records.ended.Load()
+	}
+	return false
 }
 
 // ClosedHere reports that this end has closed a socket. The kernel then tells nothing of its caller.

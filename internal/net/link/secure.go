@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 // maxSealedBytes bounds the records that wait. A write adds about a chunk; beyond
@@ -76,6 +77,9 @@ func (r *records) open(session io.Reader, p []byte) (int, error) {
 	for more := 0; stop == nil && n < len(p); n += more {
 		more, stop = session.Read(p[n:]) // tls.Conn repeats an error that lasts.
 	}
+	if errors.Is(stop, io.EOF) {
+		r.ended.Store(true)
+	}
 	r.atHandOnly, r.dry = false, err == nil && errors.Is(stop, errNothingYet)
 	return n, err
 }
@@ -141,6 +145,7 @@ type records struct {
 	atHandOnly bool
 	dry        bool // The last read took all that can be opened without more input.
 	buffers    tlsBuffers
+	ended      atomic.Bool // A read has met the end of TLS, which may come long before that of TCP.
 
 	mu     sync.Mutex // A read may write too: an alert, or its answer to a key update.
 	sealed *bytes.Buffer

@@ -77,8 +77,13 @@ func (l *lane) waits() bool {
 
 // uncoverHangUp reads ahead once a pass of writes has been held up, until stopGathering.
 // Otherwise waits would miss a hang-up that lies behind the rest of a large pipeline.
+// It would also miss a client that ends TLS and waits for the same before it closes, as asyncio does.
 func (c *conn) uncoverHangUp(w *window) {
-	if w.writes && c.presence.backlogged {
+	switch {
+	case !w.writes:
+	case c.presence.backlogged:
 		c.stream.gatherFrom(time.Now().Add(lateWriteTime), afterGap.bytes)
+	case c.presence.secure:
+		c.stream.gatherFrom(time.Now().Add(quietTime/2), spoolChunkBytes)
 	}
 }

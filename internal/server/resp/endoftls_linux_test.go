@@ -1,0 +1,50 @@
+package resp
+
+import (
+	"crypto/tls"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/sys/fault"
+)
+
+// Python's asyncio leaves its socket open until the server has ended TLS too.
+func TestAWriteWhoseClientEndsOnlyTLSDoesNotUndoALaterOne(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, Faults: true, Secure: true})
+	follower := cluster.Nodes[3]
+	other := dialWriter(t, cluster, cluster.Nodes[0].RESP)
+	dialWriter(t, cluster, follower.RESP).play("SET warm 1 => +OK")
+	clients := map[string]*client{}
+	for key := range strings.FieldsSeq("a b c d") {
+		clients[key] = dialWriter(t, cluster, follower.RESP)
+	}
+	if err := follower.SetFaults(muteToAll(cluster)); err != nil {
+		t.Fatal(err)
+	}
+	for key, c := range clients {
+		c.send("SET " + key + " old\r\n")
+	}
+	time.Sleep(3 * quietTime) // Their timeout.
+	for _, c := range clients {
+		if err := c.Conn.(*tls.Conn).CloseWrite(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	time.Sleep(10 * quietTime) // Far beyond the grace.
+	for key := range clients {
+		other.play("SET " + key + " new => +OK")
+	}
+	if err := follower.SetFaults(fault.Rules{}); err != nil {
+		t.Fatal(err)
+	}
+	for key, c := range clients {
+		c.receive() // Its write has ended, one way or another.
+		if got := other.do("GET %s", key); got != "'new'" {
+			t.Errorf("%s ended as %s", key, got)
+		}
+	}
+}

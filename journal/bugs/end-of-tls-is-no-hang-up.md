@@ -1,0 +1,18 @@
+# A client that ended only TLS seemed to wait, and its write then undid a later one
+
+Status: fixed. `c8817e44` has it.
+
+**Found by** the tester of [the fix for short timeouts over TLS](tls-timeout-passes-for-a-half-close.md).
+
+**How it showed.** redis-py's asyncio client timed out on `SET k old` at a follower that was cut off. `SET k new` was confirmed at the primary half a second later. When the cut healed, 16 of 16 keys went back to `old`. None did at a gateway, or with the blocking client.
+
+**Cause.** asyncio ends TLS, and leaves TCP open until the server has done the same, for up to 30 s. A node went only by the state of TCP, and did not read while a write was held. So it repeated the write with new postmarks.
+
+**Fix.** The end of TLS counts as a hang-up once a read has met it. A node reads up to 8 KiB ahead on a TLS connection whose write has been held for 50 ms. None of 32 keys then went back, with a timeout of 0.5 s or of 0.15 s.
+Telling the end of TLS by the size of the unread record was not built, since a value's closing line break can have the same size.
+
+**Cost.** One timer for each pass of writes over TLS. A script that ends only TLS is now treated like one that closes its sending half.
+
+**What is left.** Behind more unread input, the end of TLS is met only once the write has been held for a second, or not at all. That is [a hang-up that is delayed](k19-pools-and-resends.md).
+
+**Test.** `TestAWriteWhoseClientEndsOnlyTLSDoesNotUndoALaterOne`.
