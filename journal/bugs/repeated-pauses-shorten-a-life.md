@@ -1,8 +1,8 @@
 # Answers from before a short pause shorten a key's life
 
-Status: fixed.
+Status: open.
 
-**Found by** one new seed of the simulator's main mixture, 1535596096. It has not been tried on real processes.
+**Found by** one new seed of the simulator's main mixture, 1535596096. The tester of the first fix then showed it on real processes, where a life was 285 ms short.
 
 **How it shows.** Three nodes are paused with their clocks stopped, six times in all within five seconds. The check says that a life counts from 904 ms ago, but it measures at the commit, which came 0.7 s late.
 The life counted from 27 ms before the write was first sent, and about 0.2 s before the primary evaluated it. So the check is right, and the product is wrong.
@@ -29,9 +29,32 @@ The one run that no rule changes has a wrong host, two hosts whose every answer 
 
 Holding the write for both members was not built. It would stop such writes whenever one member is silent and the other's clock is a few milliseconds ahead.
 
-**Fix.** The last rule of the table, in `doubtLimit`. It can only raise the time from which a life counts, to one that some clock has shown within 0.5 s of the vote. It ends no life and changes no message.
+**A fix that was undone.** `91600936` built the last rule of the table. Its tester ran it on real processes, and found that it was incomplete and brought a new bug.
 
-**Cost.** A clock that is under 0.5 s ahead lengthens lives by its lead, from when it is first heard until another host has answered, and while the other hosts' answers take longer than that lead.
+It did not hold once a member's clock had been a little ahead for minutes. The note of when a time was first shown was renewed only by a gain beyond the allowance for drift, which grows by 1 ms a second. A trial patch left that allowance out.
 
-**Tests.** `TestRepeatedPausesOfSeveralMachinesShortenNoLife` plays that seed. `TestW3AnAnswerFromBeforeAPauseShortensNoLife` has both ways as stories, and `TestAnswersFromBeforeAPauseRuleOutNoLaterOne` has the clocks alone.
-`TestAClockThatIsALittleAheadIsRuledOutByTheNextAnswer` bounds the cost.
+| Build | The member's lead | Held for | The life counts from |
+|---|---|---|---|
+| Before the fix | 0 and 40 ms | 10 s | -285 and -270 ms |
+| The fix | 0 and 40 ms | 10 s | +1 and +41 ms |
+| The fix | 0 | 330 s | +1 ms |
+| The fix | 40, 40 and 15 ms | 330 s | -222, -202 and -234 ms |
+| The trial patch | 40 ms | 330 s | +41 ms |
+
+By reading, the trial patch still misses a lead that was larger earlier and has shrunk.
+
+The new bug took no pause. With one clock a little ahead and jitter on the way to the other member, one slow answer undid that member's earlier quick ones. Lives then counted from the clock that was ahead, while `PTTL` counts from the median, which breaks TTL-4 and TTL-9.
+
+| Build | Replies of `PTTL` above what was set |
+|---|---|
+| The fix, with a lead of 100 ms | 10 of 899 and 13 of 956, by up to 94 ms |
+| The fix, with a lead of 40 ms | 19 of 1,126, by up to 35 ms |
+| The trial patch | 22 of 929 |
+| The fix, without the lead or without the jitter | None of 1,356 and 1,931 |
+| Before the fix | None of 2,948 |
+| The release `c8817e44` | None of 894 |
+
+The fix was undone, because it made a promise weaker than in the release under a more ordinary fault than the one that it cured. The model's last column had shown that cost, and it was wrongly taken for harmless.
+It has not been shown that the two promises conflict. One idea is untried, for lack of time: remember that a time was ruled out until that host's clock gains again.
+
+**Tests.** `TestRepeatedPausesOfSeveralMachinesShortenNoLife` plays that seed, and `TestW3AnAnswerFromBeforeAPauseShortensNoLife` has both ways as stories. They are expected to fail.

@@ -1,12 +1,19 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+)
+
+const shortLife knownbug.Symptom = `W3: .* counts a life from -\d+ ms`
 
 func TestRepeatedPausesOfSeveralMachinesShortenNoLife(t *testing.T) {
 	t.Parallel()
 	const seed Seed = 1535596096
+	bug := knownbug.Always(t, "repeated-pauses-shorten-a-life", shortLife)
 	if _, err := Random(seed, traceOutput(t)); err != nil {
-		t.Fatal(err)
+		bug.Error(err)
 	}
 }
 
@@ -38,15 +45,20 @@ func TestW3AnAnswerFromBeforeAPauseShortensNoLife(t *testing.T) {
 			advance 200ms`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			tell(t, `
-				cluster nodes=3
-				store parks`+pause+`
+			bug := knownbug.Always(t, "repeated-pauses-shorten-a-life", shortLife)
+			setUp := "cluster nodes=3\nstore parks" + pause
+			const write = `
 				lend k=v
 				advance 50ms
 				mend
 				advance 500ms
-				retry k=v => confirmed
-			`)
+				retry k=v => confirmed`
+			tell(t, setUp+"\nmend\nadvance 2s"+write) // Once b has answered again, the life is whole.
+			for seed := range Seed(25) {
+				if err := Play(setUp+write, seed+1, traceOutput(t)); err != nil {
+					bug.Error(err)
+				}
+			}
 		})
 	}
 }

@@ -17,8 +17,6 @@ type bounds struct {
 	limit          offset        // The time is not past this.
 	at             shard.Instant // Of the last vote. Zero while they rest on one clock.
 	lows, highs    []offset      // Scratch.
-	// passed has, for each host whose clock is past the limit, how far it has got and when that was first seen.
-	passed map[string]sample
 }
 
 // Bounds returns the times by which a primary ends lives, and from which it counts them.
@@ -64,46 +62,6 @@ func (c *Clock) widen(own offset, now shard.Instant, undisputed bool) {
 			b.ceiling = max(b.ceiling, low)
 		}
 	}
-	c.doubtLimit(own, now)
-}
-
-// doubtLimit raises the ceiling to a clock that has got a little past the limit, until two clocks that were read
-// since then are behind it. This machine may have been paused, and the answers from before are behind by that much.
-// A clock that is further ahead makes a Tie.
-func (c *Clock) doubtLimit(own offset, now shard.Instant) {
-	b := &c.bounds
-	if b.passed == nil {
-		b.passed = make(map[string]sample)
-	}
-	for host, s := range c.samples {
-		low := s.aged(now).low()
-		if low <= b.limit || !c.Hears(host, now) {
-			delete(b.passed, host)
-			continue
-		}
-		if first, known := b.passed[host]; !known || low > first.aged(now).most {
-			b.passed[host] = sample{least: low, most: low + rounding, at: now}
-		}
-		if low > b.ceiling && (low - rounding).agrees(c.latest) && !c.ruledOut(low, own, b.passed[host].at, now) {
-			b.ceiling = low
-		}
-	}
-}
-
-// ruledOut reports that two clocks are behind a time, of this node's own and those that were asked since an instant.
-func (c *Clock) ruledOut(t, own offset, since, now shard.Instant) bool {
-	behind := 0
-	if own < t {
-		behind++
-	}
-	for host, s := range c.samples {
-		if s.aged(now).most+s.narrowed < t && c.AnsweredSince(host, since) {
-			if behind++; behind == 2 {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // moves reports that an answer may raise a bound.

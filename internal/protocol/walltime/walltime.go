@@ -32,13 +32,12 @@ func (o offset) agrees(other offset) bool {
 type sample struct {
 	least, most offset
 	at          shard.Instant // When the question was sent.
-	narrowed    offset        // What earlier answers have taken off most.
 }
 
 // aged allows for the drift until a later time.
 func (s sample) aged(now shard.Instant) sample {
 	drift := millis(now)/freshness.DriftDivisor - millis(s.at)/freshness.DriftDivisor // So that short spans add up.
-	return sample{s.least - drift, s.most + drift, now, s.narrowed}
+	return sample{s.least - drift, s.most + drift, now}
 }
 
 // vote returns the time nearest to own that the host may have, if the two agree. So a
@@ -158,12 +157,12 @@ func (c *Clock) Observe(host string, wall shard.WallTime, sent, now shard.Instan
 	if sent < old.at || sent > now {
 		return false
 	}
-	s := sample{least: offsetOf(wall, now) - rounding, most: offsetOf(wall, sent) + rounding, at: sent}
+	s := sample{offsetOf(wall, now) - rounding, offsetOf(wall, sent) + rounding, sent}
 	ahead = known && c.noteGain(old.aged(now), s, now)
 	// A slow answer says little. An earlier one narrows it, unless either host's clock has jumped since.
 	known = known && old.at >= c.jumpedAt
 	if old = old.aged(now); known && s.most-s.least > old.most-old.least && old.least <= s.most && s.least <= old.most {
-		s.least, s.most, s.narrowed = max(s.least, old.least), min(s.most, old.most), max(0, s.most-old.most)
+		s.least, s.most = max(s.least, old.least), min(s.most, old.most)
 	}
 	if c.samples == nil {
 		c.samples = make(map[string]sample)
@@ -188,7 +187,6 @@ func (c *Clock) noteGain(old, s sample, now shard.Instant) bool {
 func (c *Clock) Forget(host string) {
 	delete(c.samples, host)
 	delete(c.aheadSince, host)
-	delete(c.bounds.passed, host)
 }
 
 // Hears reports whether a host has a vote.

@@ -12,13 +12,13 @@ import (
 
 const year = 365 * 24 * time.Hour
 
-// observer is a node whose own monotonic clock is right, but for its stops.
+// observer is a node whose own monotonic clock is right.
 type observer struct {
 	Clock
-	elapsed, lost time.Duration
+	elapsed time.Duration
 }
 
-func (o *observer) now() shard.Instant { return shard.Instant(time.Hour + o.elapsed - o.lost) }
+func (o *observer) now() shard.Instant { return shard.Instant(time.Hour + o.elapsed) }
 
 func (o *observer) wall(skew time.Duration) shard.WallTime {
 	return 1_800_000_000_000 + shard.WallTime((o.elapsed + skew).Milliseconds())
