@@ -147,20 +147,32 @@ func (c *Client) answers(ctx context.Context, m MemberInfo) bool {
 
 // Invite lets a member with an empty folder join. It changes no quorum.
 func (c *Client) Invite(ctx context.Context, name, peerAddr string) error {
-	peer, err := urlOf(peerAddr)
-	if err != nil || name == "" || strings.ContainsAny(name, "=,") {
-		return fmt.Errorf("member %q is not NAME=HOST:PORT", name+"="+peerAddr)
-	}
-	members, err := c.Members(ctx)
+	peer, err := c.checkNewcomer(ctx, name, peerAddr)
 	if err != nil {
 		return err
 	}
+	return c.write(ctx, clientv3.OpPut(invitePrefix+name, peer))
+}
+
+// checkNewcomer returns a new member's peer address, unless that or its name belongs to a member that is not leaving.
+func (c *Client) checkNewcomer(ctx context.Context, name, peerAddr string, leaving ...string) (string, error) {
+	peer, err := urlOf(peerAddr)
+	if err != nil || name == "" || strings.ContainsAny(name, "=,") {
+		return "", fmt.Errorf("member %q is not NAME=HOST:PORT", name+"="+peerAddr)
+	}
+	members, err := c.Members(ctx)
+	if err != nil {
+		return "", err
+	}
 	for _, m := range members {
+		if slices.Contains(leaving, m.Name) {
+			continue
+		}
 		if (m.Name == name || m.Peer == peer[0].Host) && (m.Name != name || m.State != Invited) {
-			return fmt.Errorf("there is already a member %s at %s; replace or remove it", m.Name, m.Peer)
+			return "", fmt.Errorf("there is already a member %s at %s; replace or remove it", m.Name, m.Peer)
 		}
 	}
-	return c.write(ctx, clientv3.OpPut(invitePrefix+name, peer[0].Host))
+	return peer[0].Host, nil
 }
 
 func (c *Client) write(ctx context.Context, op clientv3.Op) error {
@@ -224,8 +236,8 @@ func (c *Client) checkQuorumWithout(ctx context.Context, name string) error {
 
 // Replace removes a member and invites another, which may have the same name.
 func (c *Client) Replace(ctx context.Context, old, name, peerAddr string) error {
-	if _, err := urlOf(peerAddr); err != nil || name == "" {
-		return fmt.Errorf("member %q is not NAME=HOST:PORT", name+"="+peerAddr)
+	if _, err := c.checkNewcomer(ctx, name, peerAddr, old); err != nil {
+		return err
 	}
 	if err := c.Remove(ctx, old); err != nil {
 		return err

@@ -45,6 +45,31 @@ func TestNoMemberIsRemovedIfTheRestWouldHaveNoQuorum(t *testing.T) {
 	eventually(t, func() error { return c.Remove(t.Context(), s.members[silent].Name) })
 }
 
+func TestARefusedReplacementRemovesNobody(t *testing.T) {
+	t.Parallel()
+	s := newTrio(t)
+	s.awaitWhole()
+	c := s.dial(0)
+	const free = "127.0.0.1:1" // Nothing calls a member that is only invited.
+	for _, refused := range []struct{ name, peer, why string }{
+		{"d", s.members[1].PeerListen, "already a member c1"},
+		{"c1", free, "already a member c1"},
+		{"d,e", free, "is not NAME=HOST:PORT"},
+	} {
+		eventually(t, func() error {
+			err := c.Replace(t.Context(), "c2", refused.name, refused.peer)
+			if err == nil || strings.Contains(err.Error(), "was removed") {
+				t.Fatalf("replacing c2 with %s=%s gave %v", refused.name, refused.peer, err)
+			}
+			if strings.Contains(err.Error(), refused.why) {
+				return nil
+			}
+			return err
+		})
+	}
+	s.awaitWhole()
+}
+
 func TestRemovedMembersFoundNoStore(t *testing.T) {
 	t.Parallel()
 	s := planTrio(t)
