@@ -11,8 +11,10 @@ Status: fixed. `c8817e44` has it.
 **Fix.** The end of TLS counts as a hang-up once a read has met it. A node reads up to 8 KiB ahead on a TLS connection whose write has been held for 50 ms. None of 32 keys then went back, with a timeout of 0.5 s or of 0.15 s.
 Telling the end of TLS by the size of the unread record was not built, since a value's closing line break can have the same size.
 
+**What failed.** The first version cut healthy scripts that end only TLS: 15 of 15, by its tester's count. A long script's end is read late, and the silence before that passed for a timeout. Such a hang-up is now dated by the client's last bytes, and none of 15 scripts was cut.
+
 **Cost.** One timer for each pass of writes over TLS. A script that ends only TLS is now treated like one that closes its sending half.
 
 **What is left.** Behind more unread input, the end of TLS is met only once the write has been held for a second, or not at all. That is [a hang-up that is delayed](k19-pools-and-resends.md).
 
-**Test.** `TestAWriteWhoseClientEndsOnlyTLSDoesNotUndoALaterOne`.
+**Tests.** `TestAWriteWhoseClientEndsOnlyTLSDoesNotUndoALaterOne` and `TestAnEndOfTLSThatIsReadLateIsAsOldAsItsBytes`.

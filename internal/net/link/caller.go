@@ -35,7 +35,9 @@ const (
 // CallerOf returns the zero Caller where the kernel does not tell.
 func CallerOf(nc net.Conn) (caller Caller) {
 	withSocket(nc, func(fd int) { caller = askKernel(fd) })
-	caller.Gone = caller.Gone || endedTLS(nc)
+	if !caller.Gone && endedTLS(nc) { // Its last bytes are its hang-up, however late they were read.
+		caller.Gone, caller.Unheard = true, caller.Silent
+	}
 	return caller
 }
 

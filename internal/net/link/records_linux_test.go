@@ -3,45 +3,73 @@ package link
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"io"
 	"net"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
 )
 
-func TestOneReadOfRecordsLeavesPartOfAFullSocketInTheKernel(t *testing.T) {
-	check := func(err error) {
-		if t.Helper(); err != nil {
-			t.Fatal(err)
-		}
+func noError(t *testing.T, err error) {
+	if t.Helper(); err != nil {
+		t.Fatal(err)
 	}
+}
+
+// recordsPair returns the ends of a Redis connection with TLS, after the handshake.
+func recordsPair(t *testing.T) (server net.Conn, secure *tls.Conn) {
 	master := auth.Master(filepath.Join(t.TempDir(), "credentials"))
-	check(master.Init())
+	noError(t, master.Init())
 	credentials, err := auth.LoadServer(master.Server(auth.Gateway), auth.Gateway, "")
-	check(err)
+	noError(t, err)
 	plain, err := net.Listen("tcp", "127.0.0.1:0")
-	check(err)
+	noError(t, err)
 	defer plain.Close()
 	client, err := net.Dial("tcp", plain.Addr().String())
-	check(err)
-	defer client.Close()
-	server, err := BatchRecords(plain, func(l net.Listener) net.Listener {
+	noError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	server, err = BatchRecords(plain, func(l net.Listener) net.Listener {
 		return credentials.Listener(l, "", func(context.Context) error { return nil })
 	}).Accept()
-	check(err)
+	noError(t, err)
 	server = Adopt(server)
-	defer server.Close()
+	t.Cleanup(func() { _ = server.Close() })
 
-	const sent = batchedRecordBytes + 8<<10
-	secure := tls.Client(client, credentials.DialTLS(auth.Node))
+	secure = tls.Client(client, credentials.DialTLS(auth.Node))
 	go secure.Write([]byte{0}) //nolint:errcheck // If it fails, so does the read.
 	_, err = server.Read(make([]byte, 1))
-	check(err)
-	_, err = secure.Write(make([]byte, sent))
-	check(err)
-	check(awaitShown("the input", func() bool { return Unread(server) >= sent }))
+	noError(t, err)
+	return server, secure
+}
+
+func TestOneReadOfRecordsLeavesPartOfAFullSocketInTheKernel(t *testing.T) {
+	const sent = batchedRecordBytes + 8<<10
+	server, secure := recordsPair(t)
+	_, err := secure.Write(make([]byte, sent))
+	noError(t, err)
+	noError(t, awaitShown("the input", func() bool { return Unread(server) >= sent }))
 	if _, err = server.Read(make([]byte, 1)); err != nil || Unread(server) < sent-batchedRecordBytes {
 		t.Errorf("%d bytes are left, with %v", Unread(server), err)
+	}
+}
+
+// The client's acknowledgement of a reply is its last packet, and is not its hang-up.
+func TestAnEndOfTLSThatIsReadLateIsAsOldAsItsBytes(t *testing.T) {
+	server, secure := recordsPair(t)
+	noError(t, secure.CloseWrite())
+	time.Sleep(200 * time.Millisecond)
+	_, err := server.Write([]byte("+"))
+	noError(t, err)
+	_, err = secure.Read(make([]byte, 1))
+	noError(t, err)
+	time.Sleep(60 * time.Millisecond) // The client's kernel holds its acknowledgement for 40 ms.
+	if _, err := server.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Fatalf("got %v", err)
+	}
+	if caller := CallerOf(server); !caller.Gone || caller.Unheard < caller.Silent {
+		t.Errorf("got %+v", caller)
 	}
 }
