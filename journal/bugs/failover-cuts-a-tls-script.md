@@ -23,7 +23,7 @@ Read the replies before you close the sending half.
 
 ## On the cluster port, a busy key is enough
 
-No test shows this case yet, and no fix was tried.
+`TestAScriptOverTLSWritesABusyKeyOnTheClusterPort` shows this case, and is expected to fail. No fix was tried.
 
 **Found by** the tester of the fix for TLS hang-ups.
 

@@ -19,7 +19,7 @@ The hang-up was misdated too. The kernel's count of the silence included the pau
 **Fix.** A router notes when it last found that its own clock had stopped. A connection to another machine shows that exactly. For a new connection, or one to the same machine, it goes by the cluster's time of day. It sends no postmark from before that moment, but asks for a new one, and the server then takes any hang-up for a timeout. A hang-up that is dated well before its command no longer counts as prompt.
 Gateways use the same router. A Go client has no postmarks, and its deadline stops with its own clock.
 
-**Cost.** A client that has closed its sending half gets an error for a write that is under way when a stop is found. A gain of over 0.25 s in the time of day that nodes tell can be taken for a stop. A client that has not hung up notices neither.
+**Cost.** A client that has closed its sending half gets an error for a write that is under way when a stop is found. A gain of over 0.25 s in the time of day that nodes tell can be taken for a stop. With the nodes' clocks 400 ms apart and no pause, the tester of this fix saw 7 of about 200 half-closed scripts get that error. A client that has not hung up notices neither.
 
 **What is left.** A stop of under 0.25 s is not found over a new connection, and adds to the grace.
 
