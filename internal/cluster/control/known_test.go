@@ -7,6 +7,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 func TestThePlannerRelievesAFullEtcdThatItShares(t *testing.T) {
@@ -21,5 +23,65 @@ func TestThePlannerRelievesAFullEtcdThatItShares(t *testing.T) {
 		bug.Errorf("the store stays full: %v", err)
 	} else {
 		must(t, err)
+	}
+}
+
+func TestAnEmptiedEtcdTakesAHold(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Always(t, "emptied-own-etcd-refuses-hold", "the hold is refused")
+	c, _ := smallOutside(t)
+	var refusal error
+	eventually(t, func() error {
+		if _, refusal = c.HoldLevel(t.Context(), true); errors.Is(refusal, ErrNoCluster) {
+			return nil
+		}
+		return refusal
+	})
+	if refusal != nil {
+		bug.Errorf("the hold is refused: %v", refusal)
+	}
+}
+
+// Deleting the hold's key stands for a store that has gone back to just before it.
+func TestARebuildKeepsAHoldThatTheStoreForgot(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Always(t, "rolled-back-store-drops-hold", "the hold is gone")
+	_, c := foundWithAnOldNode(t)
+	awaitLevels(t, c, shard.Levels{}, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
+	_, err := c.HoldLevel(t.Context(), true)
+	must(t, err)
+	must(t, c.write(t.Context(), clientv3.OpDelete(heldKey)))
+	layout, err := c.LastLayout(t.Context())
+	must(t, err)
+	eventually(t, func() error {
+		found, err := c.StoreState(t.Context())
+		if err != nil {
+			return err
+		}
+		return c.Reset(t.Context(), found, *layout, 0, found.Floor+100)
+	})
+	reply, err := c.pool.commit(t.Context(), txn{then: []clientv3.Op{clientv3.OpGet(heldKey)}})
+	if must(t, err); len(reply.Responses[0].GetResponseRange().GetKvs()) == 0 {
+		bug.Error("the hold is gone after the rebuild")
+	}
+}
+
+// A client that was given one address of three is like one that started before the store grew.
+func TestAClientOutlivesTheOnlyMemberThatItWasGiven(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Sometimes(t, "grown-store-is-not-followed", "the client has lost the store")
+	s := newTrio(t)
+	s.awaitWhole()
+	c, restarted := dial(t, Options{Endpoints: []string{s.members[0].Listen}, Logger: quiet}), s.dial(1)
+	eventually(t, func() error {
+		if signal(c.pool.unsure); len(c.MemberAddrs()) != len(s.members) {
+			return errors.New("the client has not seen every member")
+		}
+		return nil
+	})
+	s.stop(0)
+	eventually(t, func() error { return restarted.write(t.Context(), clientv3.OpPut("k", "")) })
+	if err := c.write(t.Context(), clientv3.OpPut("k", "")); err != nil {
+		bug.Errorf("the client has lost the store: %v", err)
 	}
 }
