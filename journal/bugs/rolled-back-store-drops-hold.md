@@ -10,4 +10,6 @@ Status: open.
 
 **Why it is open.** No fix was tried, for lack of time. A rebuild below the newest level could set the hold itself, and say so.
 
+**The way out.** Holding again does not work as the store stands: `level hold` is refused with "the control store must be rebuilt". With the member emptied first, the hold was taken and the level stayed at 3, in two runs of two.
+
 **Test.** `TestARebuildKeepsAHoldThatTheStoreForgot`.
