@@ -17,4 +17,16 @@
 The better tails are no gain of the fixes. The host kept the VM's processors waiting for 129 s in the first old run, and the second had one stall of 0.2 s.
 An earlier comparison with `62e3bf9c` leaned the other way. The servers took 11.11, 11.69 and 11.75 cores on the old build, and 11.17, 12.48 and 12.57 on the new. Write p99 was 12.5, 15.1 and 4.86 ms, against 34.0, 8.00 and 6.76.
 
+Two more comparisons timed `a409598e`, which has the last fixes. The second was made because the new build held the load in no run of the first.
+
+| | `c8817e44` | `a409598e` |
+|---|---|---|
+| First: servers' cores | 12.46, 11.89, 11.77 | 12.37, 12.68, 12.32 |
+| First: write p99, ms | 7.18, 137, 5.34 | 29.9, 242, 24.7 |
+| Second: servers' cores | 12.49, 12.90, 11.04, 11.04, 10.96 | 12.17, 11.81, 11.15, 12.04, 11.44 |
+| Second: write p99, ms | 8.56, 11.9, 14.5, 9.10, 194 | 5.63, 5.08, 15.4, 5.38, 14.6 |
+| Runs that held the load, of eight | 4 | 3 |
+
+The median of the eight runs is 11.8 cores on the old build, and 12.1 on the new.
+
 The slice uses the Go client. [Postmarks](postmarks.md) has the cost for Redis clients. The larger cost is in availability: several fixes make a shard wait where it used to go on, and each such wait is among the [known issues](../README.md#known-issues).
