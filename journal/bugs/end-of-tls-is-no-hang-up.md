@@ -1,6 +1,6 @@
 # A client that ended only TLS seemed to wait, and its write then undid a later one
 
-Status: fixed. `c8817e44` has it.
+Status: open behind a long pipeline. Fixed otherwise. `c8817e44` has it.
 
 **Found by** the tester of [the fix for short timeouts over TLS](tls-timeout-passes-for-a-half-close.md).
 
@@ -15,6 +15,7 @@ Telling the end of TLS by the size of the unread record was not built, since a v
 
 **Cost.** One timer for each pass of writes over TLS. A script that ends only TLS is now treated like one that closes its sending half.
 
-**What is left.** Behind more unread input, the end of TLS is met only once the write has been held for a second, or not at all. That is [a hang-up that is delayed](k19-pools-and-resends.md).
+**What is left.** Behind more unread input, the end of TLS is met only once the write has been held for a second, or not at all. A second tester showed that in two rounds of three, with pipelines of 6 to 7 KB and a later write within a second. Pipelines of up to 100 short writes held, and so did a gateway.
+Reading ahead early behind a backlog too is left to try. It must keep the count of bytes that tells the end of a long script from a timeout.
 
-**Tests.** `TestAWriteWhoseClientEndsOnlyTLSDoesNotUndoALaterOne` and `TestAnEndOfTLSThatIsReadLateIsAsOldAsItsBytes`.
+**Tests.** `TestAWriteWhoseClientEndsOnlyTLSDoesNotUndoALaterOne` and `TestAnEndOfTLSThatIsReadLateIsAsOldAsItsBytes`. `TestAPipelineWhoseClientEndsOnlyTLSDoesNotUndoALaterWrite` is expected to fail.

@@ -2,12 +2,14 @@ package resp
 
 import (
 	"crypto/tls"
+	"io"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
 )
 
@@ -46,5 +48,30 @@ func TestAWriteWhoseClientEndsOnlyTLSDoesNotUndoALaterOne(t *testing.T) {
 		if got := other.do("GET %s", key); got != "'new'" {
 			t.Errorf("%s ended as %s", key, got)
 		}
+	}
+}
+
+// The pipeline is longer than one read, so its end of TLS lies behind unread input.
+func TestAPipelineWhoseClientEndsOnlyTLSDoesNotUndoALaterWrite(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Sometimes(t, "end-of-tls-is-no-hang-up", "ended as 'old'")
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, Faults: true, Secure: true})
+	follower := cluster.Nodes[3]
+	other, c := dialWriter(t, cluster, cluster.Nodes[0].RESP), dialWriter(t, cluster, follower.RESP)
+	c.play("SET warm 1 => +OK")
+	if err := follower.SetFaults(muteToAll(cluster)); err != nil {
+		t.Fatal(err)
+	}
+	c.send("SET a old\r\n" + strings.Repeat("SET filler "+strings.Repeat("v", 100)+"\r\n", 60))
+	time.Sleep(2 * quietTime) // Its timeout.
+	_ = c.Conn.(*tls.Conn).CloseWrite()
+	time.Sleep(2 * quietTime)
+	other.play("SET a new => +OK")
+	if err := follower.SetFaults(fault.Rules{}); err != nil {
+		t.Fatal(err)
+	}
+	_, _ = io.Copy(io.Discard, c.replies) // Until its writes have ended, one way or another.
+	if got := other.do("GET a"); got != "'new'" {
+		bug.Errorf("a ended as %s", got)
 	}
 }
