@@ -126,4 +126,4 @@ The argument under "What has to give" shows that only the first option closes th
 
 ## What is left
 
-[The fault model](../docs/guarantees.md#what-goes-undetected) lists it.
+[The fault model](../docs/guarantees.md#what-no-store-survives) lists it.

@@ -1,6 +1,6 @@
 # A read-only token reads recently deleted values from a tag's feed
 
-Status: open.
+Status: a limit, [stated among the rights](../../docs/security.md). A feed of changes is meant to show old values.
 
 A review of the manual found it. After `SET` and `DEL`, `CS.CHANGES TAG user AFTER 0` gives the value to any token, for any tag. That ends [within `--erase-within`](feeds-outlast-erase-within.md), or when the whole tag is deleted.
 

@@ -1,6 +1,6 @@
 # Followers that return from other machines vouch for a restored store
 
-Status: open, and [beyond the fault model](../../docs/guarantees.md#what-goes-undetected).
+Status: a limit that [no store survives](../../docs/guarantees.md#what-no-store-survives).
 
 This is what is left of [a wider loss](left-folders-vouch-for-a-restored-store.md), and was found by reading its fix. It shows in the simulator, and on real processes whose second runs had a shared memory of their own.
 

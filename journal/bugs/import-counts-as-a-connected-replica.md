@@ -1,6 +1,6 @@
 # A source can count an import among its connected replicas
 
-Status: open.
+Status: a limit, [stated for imports](../../docs/from-redis.md). Cascade loses nothing, and Valkey counts any reader of its stream, `valkey-cli --replica` too.
 
 **Found by** the developer of imports, in the source of Valkey.
 

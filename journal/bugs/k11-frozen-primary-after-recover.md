@@ -1,6 +1,6 @@
 # A frozen primary confirms a write whose loss has been accepted
 
-Status: open, and [beyond the fault model](../../docs/guarantees.md#what-goes-undetected).
+Status: a limit that [no store survives](../../docs/guarantees.md#what-no-store-survives).
 
 The journal admitted it, and the tester of admitted faults showed it. A primary freezes, clocks and all, with a write on three disks and both acknowledgements on their way. The secondaries are destroyed.
 An operator wrongly gives `--members-stopped`, and promotes a follower. The primary wakes, and tells its client that the write is saved.

@@ -1,6 +1,6 @@
 # Nothing notices when the store and every witness go back together
 
-Status: open, and [beyond the fault model](../../docs/guarantees.md#what-goes-undetected).
+Status: a limit that [no store survives](../../docs/guarantees.md#what-no-store-survives).
 
 The manual admits it. Snapshots of a whole cluster are restored in place, and the cluster goes on without the writes that came after them.
 

@@ -1,6 +1,6 @@
 # A large group goes back past a new member that no follower saw
 
-Status: open, and [beyond the fault model](../../docs/guarantees.md#what-goes-undetected).
+Status: a limit that [no store survives](../../docs/guarantees.md#what-no-store-survives).
 
 This is what is left of [a wider loss](rollback-past-a-silent-member.md) in a group of ten nodes or more. The control store and two members are restored to before a follower joined them, and that one stays away. No answering follower has a trace of the change, because they were cut off or have gone back too. The old members go on without the new one's writes.
 

@@ -1,6 +1,6 @@
 # A primary that was paused with both of its clocks starts a write that has timed out
 
-Status: open.
+Status: a limit that [no store survives](../../docs/guarantees.md#what-no-store-survives).
 
 **Found by** a reading of [the fix for a stopped clock](stopped-clock-revives-timed-out-write.md), of which it is what is left, and then shown on real processes.
 
@@ -18,7 +18,7 @@ Three nodes of one shard and their client shared three cores, and each rate was 
 | As it is | 4 of 10 | 1,085 and 1,120 | 18,972 and 20,450 |
 | A ping before each batch | 0 of 10 | 657 and 679 | 10,931 and 14,637 |
 
-**This fix is unfinished, and has not failed.** Its cost is no reason to drop it. But the prototype holds a connection's reads behind the ping, and waits without a limit where a cut-off primary must refuse after 2 s.
+**This fix was not finished.** It only narrows the case, for 30 to 40% of the rate of writes, and the caller has been told that the outcome is unknown. The prototype also holds a connection's reads behind the ping, and waits without a limit where a cut-off primary must refuse after 2 s.
 The wait belongs with the writes that the sync set holds for the time (`held.go`), where the simulator would check it. That has not been built, nor has any other test run against the prototype.
 
 **What no rule at the primary can close.** There is a last message that it reads before it starts a write. Pause it just before that one, until the call has timed out, and delay all later messages. It wakes as in the run with no pause, and starts the write.

@@ -1,6 +1,6 @@
 # A control store that goes back unnoticed can give a shard two primaries
 
-Status: open, and [beyond the fault model](../../docs/guarantees.md#what-goes-undetected).
+Status: a limit that [no store survives](../../docs/guarantees.md#what-no-store-survives).
 
 **Found by** the review of the manual, which admitted it as what is left of [a wider loss](k2-own-etcd-rollback.md). It has been shown only in the simulator.
 

@@ -1,6 +1,6 @@
 # On three hosts, a write is confirmed on two disks while one host is down
 
-Status: open.
+Status: a limit that [no store survives](../../docs/guarantees.md#what-no-store-survives).
 
 **Found by** the tester of the known bugs.
 

@@ -1,6 +1,6 @@
 # Two machines that are paused together give old reads and short lives
 
-Status: open, and outside the [fault model](../../docs/guarantees.md#two-machines-whose-clocks-stop-together).
+Status: a limit that [no store survives](../../docs/guarantees.md#what-no-store-survives).
 
 The review of changed promises found it in the manual, as what is left of [a wider bug](k13-stopped-clock-reads.md), and the simulator and the tester of the core showed it. Two followers are paused with their clocks for 10 s,
 and wake cut off from the members. One asks the other for the time, and then gives a Redis client a value that was overwritten 8 s before. P4 allows 5 s.

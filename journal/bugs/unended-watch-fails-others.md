@@ -1,6 +1,6 @@
 # An ioredis watch that never ends fails other connections' transactions
 
-Status: open. [No server can avoid it](../lost-watches.md#what-no-server-can-do) without losing writes.
+Status: a limit, [stated for Redis clients](../../docs/redis.md). It is an error that writes nothing, and [no server can avoid it](../lost-watches.md#what-no-server-can-do) without losing writes.
 
 **Found by** reading the code, as the rest of [the bug with finished watches](ioredis-fresh-connection-always-conflicts.md).
 

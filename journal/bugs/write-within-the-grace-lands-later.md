@@ -1,6 +1,6 @@
 # A write that is given up at once can land over the next one
 
-Status: open.
+Status: a limit that [no store survives](../../docs/guarantees.md#what-no-store-survives).
 
 **Found by** reading [the fix for held attempts](held-attempt-lands-later.md).
 

@@ -252,7 +252,7 @@ func TestAnImportHangsUpWhileItsSourceLacksReplicas(t *testing.T) {
 
 func TestAPausedImportDoesNotCountAsAConnectedReplica(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Always(t, "import-counts-as-a-connected-replica", "took a write with no replica")
+	bug := knownbug.Limit(t, "import-counts-as-a-connected-replica", "took a write with no replica")
 	p, mover := startGuardedPair(t, startTarget(t))
 	mover.pause()
 	run(t.Context(), p.replica, "REPLICAOF NO ONE")

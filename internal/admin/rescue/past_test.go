@@ -374,7 +374,7 @@ func TestASmallGroupsRebuildHearsEveryFollowerUnlessEveryDiskHasAProof(t *testin
 
 // An accepted loss has promoted a node that is down, and the operator says that there was none.
 func TestARebuildDoubtsAFalseWordThatThereWereNoOtherNodes(t *testing.T) {
-	bug := knownbug.Always(t, "false-word-of-no-other-nodes", "goes on without")
+	bug := knownbug.Limit(t, "false-word-of-no-other-nodes", "goes on without")
 	s := afterRestart("a", "b", "c", "d", "e")
 	s.restart(shard.Point{}, "a")
 	s["a"].Store.Intact = false

@@ -1,4 +1,5 @@
-// Package knownbug marks a test as expected to fail, because it shows a bug that is still open.
+// Package knownbug marks a test as expected to fail, because it shows a bug that is still open,
+// or a limit that the manual states.
 package knownbug
 
 import (
@@ -19,6 +20,7 @@ type Symptom string
 // Any other failure fails the test, so that no second bug can hide behind the first.
 type Bug struct {
 	testing.TB
+	title   string
 	symptom *regexp.Regexp
 	shown   atomic.Bool
 }
@@ -27,26 +29,52 @@ type Bug struct {
 // once the bug is gone. Report the bug on the result. Report a broken set-up on t, and also a run
 // that passes the test's outer limit, which says how bad the bug is known to get.
 func Always(t testing.TB, name string, symptom Symptom) *Bug {
-	b := Sometimes(t, name, symptom)
+	return mark(t, openBug, name, symptom).mustShow()
+}
+
+// Sometimes is Always for a bug that depends on timing or chance. The test also passes if it does not show.
+func Sometimes(t testing.TB, name string, symptom Symptom) *Bug {
+	return mark(t, openBug, name, symptom)
+}
+
+// Limit is Always for a case that is no bug of Cascade's: no store survives it, a client library
+// does the same to Valkey, or it loses nothing. A page of the manual states it, and links to
+// journal/bugs/<name>.md. The test fails once the manual promises less than is so.
+func Limit(t testing.TB, name string, symptom Symptom) *Bug {
+	return mark(t, statedLimit, name, symptom).mustShow()
+}
+
+// LimitAtTimes is Limit for a case that depends on timing or chance.
+func LimitAtTimes(t testing.TB, name string, symptom Symptom) *Bug {
+	return mark(t, statedLimit, name, symptom)
+}
+
+type kind string
+
+const (
+	openBug     kind = "known bug"
+	statedLimit kind = "stated limit"
+)
+
+func mark(t testing.TB, k kind, name string, symptom Symptom) *Bug {
+	b := &Bug{TB: t, title: fmt.Sprintf("%s %s", k, name), symptom: regexp.MustCompile(string(symptom))}
+	if b.symptom.MatchString("") {
+		t.Fatalf("the symptom %q of %s fits every failure", symptom, name)
+	}
 	t.Cleanup(func() {
-		if b.verdict() == absent {
-			t.Errorf("known bug %s did not show. If it is fixed, make this an ordinary test, and close the bug in the journal and the README", name)
+		line := fmt.Sprintf("%s %s in %s", b.title, b.verdict(), t.Name())
+		t.Log(line)
+		if err := report(line); err != nil {
+			t.Error(err)
 		}
 	})
 	return b
 }
 
-// Sometimes is Always for a bug that depends on timing or chance. The test also passes if it does not show.
-func Sometimes(t testing.TB, name string, symptom Symptom) *Bug {
-	b := &Bug{TB: t, symptom: regexp.MustCompile(string(symptom))}
-	if b.symptom.MatchString("") {
-		t.Fatalf("the symptom %q of %s fits every failure", symptom, name)
-	}
-	t.Cleanup(func() {
-		line := fmt.Sprintf("known bug %s %s in %s", name, b.verdict(), t.Name())
-		t.Log(line)
-		if err := report(line); err != nil {
-			t.Error(err)
+func (b *Bug) mustShow() *Bug {
+	b.Cleanup(func() {
+		if b.verdict() == absent {
+			b.TB.Errorf("%s did not show. If it is gone, make this an ordinary test, close it in the journal, and take it out of the manual", b.title)
 		}
 	})
 	return b

@@ -23,7 +23,7 @@ func tellOfLoss(t *testing.T, bug *knownbug.Bug, setUp, rest string) {
 
 // The note goes back with the rest of the machine's memory. Here neither a clock nor the hypervisor shows that.
 func TestAMemberThatIsResumedWithNoSignLosesUnwitnessedWrites(t *testing.T) {
-	tellOfLoss(t, knownbug.Always(t, "resumed-with-no-sign", "lacks the committed"), `
+	tellOfLoss(t, knownbug.Limit(t, "resumed-with-no-sign", "lacks the committed"), `
 		cluster
 		cut f1,f2 a,b,c
 		backup c
@@ -40,7 +40,7 @@ func TestAMemberThatIsResumedWithNoSignLosesUnwitnessedWrites(t *testing.T) {
 }
 
 func TestARollbackOfEveryDiskLosesTheLaterWrites(t *testing.T) {
-	tellOfLoss(t, knownbug.Always(t, "k3-everything-goes-back", "does not follow the committed"), `
+	tellOfLoss(t, knownbug.Limit(t, "k3-everything-goes-back", "does not follow the committed"), `
 		cluster
 		backup *
 		put k=v                  => confirmed
@@ -58,7 +58,7 @@ func TestARollbackOfEveryDiskLosesTheLaterWrites(t *testing.T) {
 // The other followers were cut off, so nobody who answers knows that f1 has become a member.
 // Epoch 2 is then given out again, to members that lack the write.
 func TestARollbackPastAnArrivalThatNoFollowerSawLosesItsWrites(t *testing.T) {
-	tellOfLoss(t, knownbug.Always(t, "rollback-that-no-follower-saw", "epoch 2"), `
+	tellOfLoss(t, knownbug.Limit(t, "rollback-that-no-follower-saw", "epoch 2"), `
 		cluster nodes=10
 		isolate f2,f3,f4,f5,f6,f7
 	`+rollbackPastAnArrival+`
@@ -87,11 +87,11 @@ func TestAStoreThatGoesBackUnnoticedGivesAnEpochOutTwice(t *testing.T) {
 		`
 	)
 	playSeeds(t, setUp+"restart-store 1"+rest)
-	tellOfLoss(t, knownbug.Always(t, "store-goes-back-unnoticed", "won epoch 2 of shard 0 again"), setUp, "rewind-store 1"+rest)
+	tellOfLoss(t, knownbug.Limit(t, "store-goes-back-unnoticed", "won epoch 2 of shard 0 again"), setUp, "rewind-store 1"+rest)
 }
 
 func TestAFrozenPrimaryConfirmsAWriteWhoseLossWasAccepted(t *testing.T) {
-	tellOfLoss(t, knownbug.Always(t, "k11-frozen-primary-after-recover", "does not follow the committed"), `
+	tellOfLoss(t, knownbug.Limit(t, "k11-frozen-primary-after-recover", "does not follow the committed"), `
 		cluster
 		put k=old                => confirmed
 		advance 300ms

@@ -175,7 +175,7 @@ func TestP4HoldsWhenTwoMachinesArePausedTogether(t *testing.T) {
 // by the given result. So the manual cannot go on naming a limit that is gone.
 func tellOfLimit(t *testing.T, setUp, rest, result string) {
 	t.Helper()
-	bug := knownbug.Always(t, "two-machines-paused-together", knownbug.Symptom(fmt.Sprintf("the result is %q", result)))
+	bug := knownbug.Limit(t, "two-machines-paused-together", knownbug.Symptom(fmt.Sprintf("the result is %q", result)))
 	tell(t, setUp)
 	for seed := range seeds {
 		if err := Play(setUp+"\n"+rest, seed, traceOutput(t)); err != nil {

@@ -3,6 +3,8 @@ package sim
 import (
 	"strings"
 	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 )
 
 func TestS12AFullThirdDiskLeavesOnceTwoAreEnough(t *testing.T) {
@@ -66,7 +68,7 @@ func TestABacklogDoesNotTakeTheLiveLane(t *testing.T) {
 }
 
 func TestThreeHostsConfirmNoWriteOnTwoDisks(t *testing.T) {
-	tellOfBug(t, "three-hosts-confirm-on-two-disks", `
+	tellOfUnmetClaim(t, knownbug.Limit(t, "three-hosts-confirm-on-two-disks", unmetClaim), `
 		cluster nodes=3
 		leave c
 		advance 5s

@@ -32,5 +32,5 @@ func TestFollowersThatReturnFromOtherMachinesVouchForARestoredStore(t *testing.T
 		`
 	)
 	playSeeds(t, setUp+rest)
-	tellOfLoss(t, knownbug.Always(t, "followers-return-from-other-machines", "epoch 2"), setUp, "rollback-note f1,f2"+rest)
+	tellOfLoss(t, knownbug.Limit(t, "followers-return-from-other-machines", "epoch 2"), setUp, "rollback-note f1,f2"+rest)
 }

@@ -39,7 +39,13 @@ const unmetClaim knownbug.Symptom = `": at [\w.]+: [\w.]+ is [\w.]+\n`
 // The limit says how bad the bug gets, or what ends it. It must hold after setUp under every seed.
 func tellOfBug(t *testing.T, name, setUp, claim, limit string) {
 	t.Helper()
-	bug, shown := knownbug.Always(t, name, unmetClaim), false
+	tellOfUnmetClaim(t, knownbug.Always(t, name, unmetClaim), setUp, claim, limit)
+}
+
+// tellOfUnmetClaim is tellOfBug with any mark.
+func tellOfUnmetClaim(t *testing.T, bug *knownbug.Bug, setUp, claim, limit string) {
+	t.Helper()
+	shown := false
 	tell(t, setUp+"\n"+limit+"\nsettle")
 	try := func(seed Seed) {
 		if err := Play(setUp+"\n"+claim, seed, traceOutput(t)); err != nil {

@@ -50,7 +50,7 @@ func TestOnlyAnAdminFollowsAWholeShard(t *testing.T) {
 
 func TestAReadOnlyTokenReadsNoDeletedValue(t *testing.T) {
 	c := start(t, devcluster.Options{Secure: true})
-	bug := knownbug.Always(t, "feeds-show-deleted-values", "read a deleted value")
+	bug := knownbug.Limit(t, "feeds-show-deleted-values", "read a deleted value")
 	ctx, config := t.Context(), stockTLS(t, c.ClientCredentials())
 	writer := dialRedis(t, c.Nodes[0].RESP, config, authtest.Load(t, c.ClientCredentials()).Token())
 	must(t, writer.Set(ctx, "{user}:address", "Elm Street", 0).Err())

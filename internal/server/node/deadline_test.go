@@ -79,7 +79,7 @@ func clusterWithAStoppingClock(t *testing.T, rules fault.Rules) (direct *route.R
 
 func TestAStopOfBothOfThePrimarysClocksLengthensNoDeadline(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Sometimes(t, "stopped-clocks-start-a-timed-out-write", "after its call had timed out")
+	bug := knownbug.LimitAtTimes(t, "stopped-clocks-start-a-timed-out-write", "after its call had timed out")
 	rules := fault.Rules{ClockStops: true, WallStops: true}
 	direct, machine := clusterWithAStoppingClock(t, rules)
 	slow := route.New(direct.Layout(), route.Options{})

@@ -102,7 +102,7 @@ func TestTheLogOfAnUncomparedCopyIsErasedInTime(t *testing.T) {
 }
 
 func TestWritesThatNoCopyHasAreErasedInTime(t *testing.T) {
-	bug, n := knownbug.Always(t, "replaced-writes-outlast-erasure", "outlasts"), nodeWithOldReplacedWrites(t)
+	bug, n := knownbug.Limit(t, "replaced-writes-outlast-erasure", "outlasts"), nodeWithOldReplacedWrites(t)
 	if n.folder.Overwritten("") > 0 {
 		bug.Error("a file outlasts --erase-within")
 	}

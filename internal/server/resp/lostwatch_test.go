@@ -147,7 +147,7 @@ func TestWatchesThatEndDoNotHideALostOne(t *testing.T) {
 }
 
 func TestATransactionThatNeverHadAWatchRuns(t *testing.T) {
-	bug := knownbug.Always(t, "unended-watch-fails-others", "CONFLICT")
+	bug := knownbug.Limit(t, "unended-watch-fails-others", "CONFLICT")
 	f := newFake()
 	_, addr := f.serve(t, Options{})
 	hangUpAndAwaitEnd(t, addr, "WATCH abandoned")

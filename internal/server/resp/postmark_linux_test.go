@@ -98,7 +98,7 @@ func TestAWriteThatIsHeldOnItsWayDoesNotUndoALaterOne(t *testing.T) {
 // The client hangs up and writes again within about a millisecond, which is inside the grace.
 func TestAWriteThatIsHeldOnItsWayDoesNotUndoOneRightBehindIt(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Sometimes(t, "write-within-the-grace-lands-later", "ended as 'old'")
+	bug := knownbug.LimitAtTimes(t, "write-within-the-grace-lands-later", "ended as 'old'")
 	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, Faults: true})
 	follower, other := cluster.Nodes[3], dial(t, cluster.Nodes[0].RESP)
 	patient := dial(t, follower.RESP)

@@ -160,7 +160,7 @@ func TestAStartRemovesTheLinksToPlacesThatAreGone(t *testing.T) {
 
 // The same goes for another user, whose places are private.
 func TestARunInAnotherContainerVoidsANote(t *testing.T) {
-	bug := knownbug.Always(t, "followers-return-from-other-machines", "still vouches")
+	bug := knownbug.Limit(t, "followers-return-from-other-machines", "still vouches")
 	dir := ownNotePlace(t)
 	first := runUntil(t, dir, 0, 100)
 	t.Run("in the other container", func(t *testing.T) { runUntil(t, ownNotePlace(t), 0, 0) })

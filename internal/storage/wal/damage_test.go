@@ -172,7 +172,7 @@ func TestAnySubsetOfTheLastBatchIsATornTail(t *testing.T) {
 
 // A disk that lied about the last fsync loses that batch. Only a head that has reached the disk shows it.
 func TestSyncedWritesThatVanishAreNoticed(t *testing.T) {
-	bug, v := knownbug.Always(t, "k3-everything-goes-back", "no repair"), newVictim(t)
+	bug, v := knownbug.Limit(t, "k3-everything-goes-back", "no repair"), newVictim(t)
 	withoutLastBatch := func(files image) image {
 		files = files.clone()
 		for n := v.earlierEnd; n < v.end; n++ {
