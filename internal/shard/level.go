@@ -9,7 +9,8 @@ const (
 	Level1 Level = iota + 1 // Release 3b92399. It knows no levels, so it is stored and sent as zero.
 	Level2                  // Homes, shared rounds and shipped files.
 	Level3                  // Release c8817e44. Collections and notifications.
-	Level4                  // Stricter rules for hosts, proofs and gateways.
+	Level4                  // Release 6e8a7280. Stricter rules for hosts, proofs and gateways.
+	Level5                  // This release.
 
 	// NewestLevel is the highest that this program supports.
 	NewestLevel Level = iota

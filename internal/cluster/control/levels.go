@@ -95,7 +95,7 @@ func (p *planner) allowedLevels(ctx context.Context, l *placement.Layout, known 
 	}
 	if next = advance(l.Levels, append(nodes, members...)); book.held {
 		next.Needs = l.Needs
-	} else if len(l.OnOneMachine(machinesOf(known))) > 0 {
+	} else if l.Needs < shard.Level4 && len(l.OnOneMachine(machinesOf(known))) > 0 {
 		next.Needs = min(next.Needs, shard.Level3)
 	}
 	return next, members, err
@@ -139,7 +139,7 @@ func (s *steward) raiseLevel(ctx context.Context, known map[shard.NodeID]registr
 		if levels.Needs > old.Needs && !s.allRun(s.scout, levels.Needs) {
 			levels.Needs = old.Needs
 		}
-		if levels.Needs > old.Needs && old.ServedFromOneMachine(machinesOf(known), s.scout) {
+		if levels.Needs > old.Needs && old.Needs < shard.Level4 && old.ServedFromOneMachine(machinesOf(known), s.scout) {
 			levels.Needs = min(levels.Needs, shard.Level3)
 		}
 		if levels.Needs > old.Needs {

@@ -11,11 +11,11 @@ func TestNodesLearnOfALevelAtDifferentTimesAndKeepIt(t *testing.T) {
 		kill f2
 		raise-level a f2
 		advance 1s
-		expect a.level=4 b,c,f1.level=1
+		expect a.level=5 b,c,f1.level=1
 		restart a
 		start f2
 		raise-level b c f1
 		settle
-		expect *.level=4
+		expect *.level=5
 	`)
 }

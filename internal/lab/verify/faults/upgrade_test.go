@@ -34,7 +34,7 @@ type release struct {
 	programs string // The folder that buildRelease has filled.
 }
 
-const tooOld = "this program is too old for the cluster, which needs feature level 4"
+const tooOld = "this program is too old for the cluster, which needs feature level 5"
 
 var rollingReleases = []release{
 	{commit: "c8817e4433e34fdd1c48e80dbce97514867ae220", level: shard.Level3, nodeRefusal: "it was written by a newer version of Cascade", memberRefusal: tooOld},
@@ -45,7 +45,7 @@ func (r release) binary() string { return filepath.Join(r.programs, "cascade") }
 
 // heldBack is how "cascade status" begins to say why the cluster is still at the release's level.
 func (r release) heldBack() string {
-	return fmt.Sprintf("Feature level %d, held back from 4:\n  ", r.level)
+	return fmt.Sprintf("Feature level %d, held back from 5:\n  ", r.level)
 }
 
 func eachRollingRelease(t *testing.T, test func(*testing.T, release)) {
@@ -260,8 +260,8 @@ func testUpgrade(t *testing.T, release release, shape devcluster.Options, upgrad
 			wantNewWritesRefused(t, client)
 		}
 		upgrade(n)
-		n.awaitStatus("Feature level 4\n")
-		wantLevel(shard.Level4)
+		n.awaitStatus("Feature level 5\n")
+		wantLevel(shard.NewestLevel)
 	}}
 	err := workload.Record(t.Context(), options, healLimit, func(r *workload.Recorder) error {
 		return Run(t.Context(), cluster, r, scenario, 0, slog.New(slog.NewTextHandler(t.Output(), nil)))
