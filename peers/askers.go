@@ -18,16 +18,14 @@ type question struct {
 }
 
 // draw takes a filter for the keys, or nil.
-func (d costData) draw(v verb, rng *rand.Rand, allowed func(key string) bool, done func(error)) question {
+func (d costData) draw(v verb, rng *rand.Rand, done func(error)) question {
 	count := 1
 	if v == getMany {
 		count = fanKeys
 	}
 	q := question{v, make([]string, 0, count), done}
 	for ranks := d[v].ranks; len(q.keys) < count; {
-		if key := v.name(ranks.Draw(rng)); allowed == nil || allowed(key) {
-			q.keys = append(q.keys, key)
-		}
+		q.keys = append(q.keys, v.name(ranks.Draw(rng)))
 	}
 	return q
 }
@@ -56,7 +54,7 @@ type goAsker struct {
 func (goAsker) flush() error { return nil }
 
 func (a goAsker) ask(v verb, rng *rand.Rand, done func(error)) {
-	switch q, g := a.data.draw(v, rng, nil, done), a.ledger; v {
+	switch q, g := a.data.draw(v, rng, done), a.ledger; v {
 	case getMany:
 		a.MultiGetAsync(q.keys, func(items []cascade.Item, err error) {
 			for i := range items {
@@ -86,8 +84,7 @@ type respAsker struct {
 	*respConn
 	data   costData
 	ledger *ledger
-	page   []string              // The command, with room for the prefix as its second word.
-	owned  func(key string) bool // Nil unless it is a cluster client.
+	page   []string // The command, with room for the prefix as its second word.
 	asked  chan question
 }
 
@@ -108,7 +105,7 @@ func (a *respAsker) Close() error {
 }
 
 func (a *respAsker) ask(v verb, rng *rand.Rand, done func(error)) {
-	q := a.data.draw(v, rng, a.owned, done)
+	q := a.data.draw(v, rng, done)
 	switch v {
 	case getMany:
 		a.queue(append([]string{"MGET"}, q.keys...)...)

@@ -1,10 +1,8 @@
 package wire
 
-// HandOver asks a former owner of Shard to answer once it has run what its cluster clients have sent it so far. Since
-// ranks the requests that wait for each other. Count is 1 if such clients have lately written the shard there. It needs
-// the admin token and shard.Level4.
-const HandOver Verb = 48
-
-// Depart tells a node that the one named in Tag is stopping. For a few seconds, it then asks that one to HandOver
-// the shards for which it stands in. It needs the admin token and shard.Level4.
-const Depart Verb = 49
+// A node of level 4 sends these to the former owners of its Redis Cluster clients' shards. Shards have no owners any
+// more, so both are answered at once with nothing. They need the admin token, and can go when level 4 is no longer read.
+const (
+	HandOver Verb = 48
+	Depart   Verb = 49
+)

@@ -1,6 +1,6 @@
 # ioredis scatters a key's writes once their owner has closed its connection
 
-Status: open. No server can tell an idle client to renew its map.
+Status: fixed. Shards have no owners any more: each server is [a cluster of one master](../one-master.md), and sends no `MOVED`. The rest of this page is about the owners.
 
 **Found by** reading ioredis, as the rest of [the bug with rolling restarts](planned-stop-swaps-cluster-writes.md).
 
@@ -19,4 +19,4 @@ The next writes then reach different nodes, with nothing that shows their order 
 
 Wait for a write's reply before the next write to its key, send both in one pipeline, or use a gateway. With `enableAutoPipelining`, the writes of one tick stay together.
 
-**Tests.** `TestAClientThatWasIdleDuringAStopKeepsItsOrder` and `TestAnIoredisWithNoNameAndNoReadyCheckIsSentOff`, which are expected to fail.
+**Test.** `TestEachServerIsAClusterOfOneMaster`.

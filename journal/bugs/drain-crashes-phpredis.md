@@ -1,6 +1,6 @@
 # A change of owner crashed PHP programs that use `RedisCluster`
 
-Status: open for a node that is cut off, if the client's map has no usual owner of another machine that the node could name. Fixed otherwise.
+Status: fixed. Shards have no owners any more: each server is [a cluster of one master](../one-master.md), and sends no `MOVED`. The rest of this page is about the owners.
 
 **Found by** the tester of clients. The last release has it too.
 
@@ -28,5 +28,4 @@ The price is that such a client stays with that node, which need not hold the sh
 **What is left.** With one shard the map names only the node that is cut off. The manual promises that this answers `MOVED` and names another machine, that there is no `ASK`, and that an owner has no replicas. Any answer within those promises crashes the library.
 A second master without slots [breaks the scan of a tag](spares-break-a-tag-scan.md), which works today just where there is one owner. A map also lacks the node that is named if it is from before that became an owner, or from a moment when it was down, unless [the node saw that it still was](refuge-is-a-dead-node.md).
 
-**Tests.** `TestANamelessClientIsReferredOnlyToTheNodeThatItAsked`, `TestPhpredisOutlivesAnOwnerThatItsMapLacks`, `TestANodeThatIsCutOffSendsOnlyPHPToAnOwnerInPlaceOfTheHeir` and `TestARefugeIsInEveryMapThatHasASecondOwner`.
-`TestPhpredisOutlivesACutWhoseHeirItsMapLacks` is expected to fail.
+**Test.** `TestEachServerIsAClusterOfOneMaster`.

@@ -1,6 +1,6 @@
 # GLIDE scatters a batch while its owner is away
 
-Status: open. Two fixes were tried and failed, and no server can restore the order.
+Status: fixed. Shards have no owners any more: each server is [a cluster of one master](../one-master.md), and sends no `MOVED`. The rest of this page is about the owners.
 
 **Found by** the tester of Redis clients.
 
@@ -19,4 +19,4 @@ On a Valkey Cluster, 6 of 7,196 batches swapped when three primaries were killed
 
 An atomic batch goes to one node, and a gateway has no owners.
 
-**Test.** `TestABatchThatGlideScattersKeepsItsOrder`, which is expected to fail.
+**Test.** `TestEachServerIsAClusterOfOneMaster`.

@@ -1,6 +1,6 @@
 # A scope of GLIDE that begins with `PING` cannot watch
 
-Status: open. Letting it watch would let some shared connections run transactions unguarded.
+Status: fixed. Shards have no owners any more: each server is [a cluster of one master](../one-master.md), and sends no `MOVED`. The rest of this page is about the owners.
 
 **Found by** the tester of the client fixes. It came with [the refusal of a shared connection's `WATCH`](glide-watch-follows-owner.md).
 
@@ -13,4 +13,4 @@ Neither rule was tried. A shared connection that passes for a scope loses update
 
 Use a key on a scope before its first ping, or use `IFVERSION`.
 
-**Test.** `TestAGlideScopeThatBeginsWithAPingMayWatch`, which is expected to fail.
+**Test.** `TestEachServerIsAClusterOfOneMaster`.

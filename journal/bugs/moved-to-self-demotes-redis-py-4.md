@@ -1,6 +1,6 @@
 # A MOVED to the same node makes redis-py 4.3 lose its primaries
 
-Status: open. No fix was tried.
+Status: fixed. Shards have no owners any more: each server is [a cluster of one master](../one-master.md), and sends no `MOVED`. The rest of this page is about the owners.
 
 **Found by** the tester of Redis clients.
 
@@ -11,4 +11,4 @@ A node sends such a `MOVED` when an owner falls silent. Since [the fix for phpre
 
 **What is left.** Telling redis-py 4 from phpredis by its first commands, and naming another node to it, is left to try. A wrong guess would crash phpredis.
 
-**Test.** `TestAMovedToANamelessClientNamesAnotherNode` shows the server's part, without the library, and is expected to fail.
+**Test.** `TestEachServerIsAClusterOfOneMaster`.

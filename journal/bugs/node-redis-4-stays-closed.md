@@ -1,6 +1,6 @@
 # The cluster client of node-redis 4 can fail for good after a rolling restart
 
-Status: open. No fix was tried.
+Status: fixed. Shards have no owners any more: each server is [a cluster of one master](../one-master.md), and sends no `MOVED`. The rest of this page is about the owners.
 
 **Found by** the tester of Redis clients.
 
@@ -11,4 +11,4 @@ Status: open. No fix was tried.
 **What is left.** A node that stays an owner could send this library no `MOVED`. That is left to try, and the client would then renew its map later.
 Passing `defaults: { socket: { connectTimeout: 5000 } }` makes the library copy the options, and no read failed with it.
 
-**Test.** `TestANodeThatSendsMovedIsNoLongerAnOwner` shows the server's part, without the library, and is expected to fail.
+**Test.** `TestEachServerIsAClusterOfOneMaster`.

@@ -1,6 +1,6 @@
 # redis-py cannot outlive its only owner
 
-Status: open.
+Status: fixed. Shards have no owners any more: each server is [a cluster of one master](../one-master.md), and sends no `MOVED`. The rest of this page is about the owners.
 
 **Found by** the review of the manual, which admitted it.
 
@@ -21,4 +21,4 @@ If it refuses, a scan that works today fails. If it lists the keys, each comes t
 The promise has a reason: a node cannot know its caller's region, so any refresh that asked the far node would move the client there for good.
 Version 4 gives no name, and unknown libraries may reject an empty range.
 
-**Tests.** `TestRedisPyIsToldOfMoreThanTheOnlyOwner` and `TestRedisPyIsToldOfASecondNodeInARegionOfOne` are expected to fail.
+**Test.** `TestEachServerIsAClusterOfOneMaster`.

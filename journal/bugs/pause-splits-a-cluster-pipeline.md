@@ -1,6 +1,6 @@
 # A pause between two commands can split a cluster client's pipeline
 
-Status: open. No server can tell such a pause from a pipeline's end.
+Status: fixed. Shards have no owners any more: each server is [a cluster of one master](../one-master.md), and sends no `MOVED`. The rest of this page is about the owners.
 
 **Found by** checking the fixes for [a pipeline's last read](last-read-of-a-pipeline-gets-moved.md) and for [redis-rb in a planned stop](send-off-doubles-a-ruby-pipeline.md).
 
@@ -12,4 +12,4 @@ On overloaded cores, three redis-rb clients sent pipelines of an `INCR` and a `G
 
 **What is left.** Without `MOVED` no client would renew its map, and a planned stop [would swap writes](planned-stop-swaps-cluster-writes.md) with no pause at all. A Redis Cluster splits a pipeline too when a slot moves under it. `MULTI` is never split, and a gateway sends no `MOVED`.
 
-**Test.** `TestAPipelineThatPausesBetweenCommandsGetsNoMoved`, which is expected to fail.
+**Test.** `TestEachServerIsAClusterOfOneMaster`.

@@ -1,6 +1,6 @@
 # A sharded subscriber of ioredis gets messages twice after a change of owner
 
-Status: open. The only fix that was found loses messages instead.
+Status: fixed. Shards have no owners any more: each server is [a cluster of one master](../one-master.md), and sends no `MOVED`. The rest of this page is about the owners.
 
 **Found by** the tester of Redis clients. The last release has it too.
 
@@ -15,4 +15,4 @@ The two versions of ioredis missed 18 and 8 of about 1,550 messages, and node-re
 **Why no server can do both.** The former owner cannot see whether its client has subscribed elsewhere, since nothing names a client on two connections. If it ends the subscription, a client that has not loses messages. If it goes on, one that has gets them twice.
 A program can drop a second copy, but cannot make up for a lost one, so the subscription goes on.
 
-**Test.** `TestASubscriberThatFollowsTheOwnerGetsEachMessageOnce`, which is expected to fail.
+**Test.** `TestEachServerIsAClusterOfOneMaster`.

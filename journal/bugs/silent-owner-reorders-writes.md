@@ -1,6 +1,6 @@
 # A cluster client's writes can swap if their first owner stands still
 
-Status: open. No server can avoid it without failing other clients' writes.
+Status: fixed. Shards have no owners any more: each server is [a cluster of one master](../one-master.md), and sends no `MOVED`. The rest of this page is about the owners.
 
 **Found by** reading the code, as the rest of [the bug with drains](owner-change-reorders-writes.md).
 
@@ -14,4 +14,4 @@ An owner that was only paused or behind knows when the write arrived, and could 
 
 Wait for a write's reply before the next write to its key, or send both in one pipeline or transaction.
 
-**Test.** `TestWritesToTwoOwnersHaveNoOrderUnlessOneWaits`, which is expected to fail.
+**Test.** `TestEachServerIsAClusterOfOneMaster`.

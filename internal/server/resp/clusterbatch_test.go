@@ -4,7 +4,6 @@ package resp
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -32,13 +31,10 @@ func TestABatchKeepsItsPlaceInAGoRedisClusterPipeline(t *testing.T) {
 	defer client.Close()
 	for i := range 50 {
 		ctx, key := t.Context(), fmt.Sprint("k", i)
-		if err := client.Do(ctx, "CS.BATCH", "SET", key, "lone").Err(); !strings.Contains(fmt.Sprint(err), "send FCALL CS.BATCH") {
-			t.Fatalf("a batch that go-redis does not route got %v", err)
-		}
 		behind, ahead := client.Pipeline(), client.Pipeline()
 		behind.Set(ctx, key, "first", 0)
 		behind.FCall(ctx, "CS.BATCH", []string{key}, "SET", key, "second")
-		ahead.Do(ctx, "FCALL", "CS.BATCH", 1, key, "ID", key, "SET", key, "first")
+		ahead.Do(ctx, "CS.BATCH", "ID", key, "SET", key, "first")
 		ahead.Do(ctx, "CS.SET", key, "second")
 		for _, pipeline := range []redis.Pipeliner{behind, ahead} {
 			if _, err := pipeline.Exec(ctx); err != nil {

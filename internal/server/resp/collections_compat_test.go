@@ -142,7 +142,7 @@ func sameReply(got, want string, unordered bool) bool {
 // isOutage reports a refusal that a failover may cause. It says nothing of the command.
 func isOutage(reply string) bool {
 	word, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(reply, "-"), outagePrefix), " ")
-	return slices.Contains([]string{"UNKNOWN", "UNAVAILABLE", "STALE", "OVERLOADED", "BEHIND", "MOVED"}, word)
+	return slices.Contains([]string{"UNKNOWN", "UNAVAILABLE", "STALE", "OVERLOADED", "BEHIND"}, word)
 }
 
 // TestCollectionsAgreeWithValkey uses both of a node's ports and a gateway, in both protocols and both modes of reading.

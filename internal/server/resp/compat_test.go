@@ -3,6 +3,7 @@
 package resp
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"net"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -89,34 +91,40 @@ func driveStockClients(t *testing.T, addrs []string) {
 	})
 }
 
+// unreachable is a Router that reaches no node.
+type unreachable struct{}
+
+func (unreachable) Do(context.Context, *wire.Request, route.Plan) route.Result {
+	return route.Result{Err: &route.Error{Refusal: *wire.Refuse(wire.Unavailable, "no answer")}}
+}
+
 func TestTheClusterClientOfPHPThrowsWhileAShardIsDown(t *testing.T) {
 	t.Parallel()
-	r := newRegion(t, Options{})
-	r.locked(func() { r.ownCopy = wire.Stale })
-	r.alone.Store(true) // It still answers its neighbour, and so keeps its clients.
-	runTool(t, "", "php", "outage.php", r.addr, r.own)
+	f := newFake()
+	f.ownCopy = wire.Stale
+	runTool(t, "", "php", "outage.php", f.serveCluster(t, Options{Router: unreachable{}}), "k")
 }
 
 func TestPHPThrowsForAWriteThatMayHaveCommitted(t *testing.T) {
 	t.Parallel()
-	r := newRegion(t, Options{})
+	f := newFake()
 	var sent atomic.Int32
-	r.locked(func() {
-		r.intercept = func(*wire.Request) *wire.Refusal {
+	f.locked(func() {
+		f.intercept = func(*wire.Request) *wire.Refusal {
 			sent.Add(1)
 			return wire.Refuse(wire.Unknown, "no answer")
 		}
 	})
 	const script = `$cluster = new RedisCluster(null, [$argv[1]], 20, 20);
 		try { echo json_encode($cluster->setnx($argv[2], "v")); } catch (RedisClusterException) { echo "threw"; }`
-	if got := runTool(t, "", "php", "-r", script, r.addr, r.own); got != "threw" || sent.Load() != 1 {
+	if got := runTool(t, "", "php", "-r", script, f.serveCluster(t, Options{}), "k"); got != "threw" || sent.Load() != 1 {
 		t.Errorf("setnx gave %s, and was sent %d times", got, sent.Load())
 	}
 }
 
 func TestPHPThrowsForAFailedReadOfSeveralKeys(t *testing.T) {
 	t.Parallel()
-	bug, f := knownbug.Always(t, "phpredis-mget-hides-an-error", "gave false"), newFake()
+	bug, f := knownbug.Limit(t, "phpredis-mget-hides-an-error", "gave false"), newFake()
 	_, addr := f.serve(t, Options{Gateway: true, Router: stranger{f}})
 	const script = `$db = new Redis(); $db->connect("127.0.0.1", (int)$argv[1], 20);
 		try { echo json_encode($db->mget(["a"])); } catch (RedisException) { echo "threw"; }`

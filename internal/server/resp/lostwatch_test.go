@@ -80,7 +80,7 @@ func TestTheMarkOfAWatchOutlastsItsNodeAndItsPrimary(t *testing.T) {
 }
 
 func TestATransactionThatLostItsWatchFailsWhateverItsLibrary(t *testing.T) {
-	bug := knownbug.Always(t, "lost-watch-leaves-no-mark", "ran unguarded")
+	bug := knownbug.Limit(t, "lost-watch-leaves-no-mark", "ran unguarded")
 	f := newFake()
 	f.connect(t).play("WATCH k => +OK")
 	f.connect(t).play("SET k 2 => +OK")

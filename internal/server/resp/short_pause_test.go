@@ -14,8 +14,8 @@ import (
 func TestAShortPauseDoesNotHoldUpASteadyWriter(t *testing.T) {
 	t.Parallel()
 	var stoppedAt atomic.Int64
-	r := newRegion(t, Options{HiddenPauses: func() (_, _ shard.Instant) { return shard.Instant(stoppedAt.Load()), 0 }})
-	socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", r.addr)
+	_, addr := newFake().serve(t, Options{HiddenPauses: func() (_, _ shard.Instant) { return shard.Instant(stoppedAt.Load()), 0 }})
+	socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", addr)
 	if err != nil {
 		t.Fatal(err)
 	}

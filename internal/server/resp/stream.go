@@ -249,9 +249,6 @@ func (s *stream) stopGathering() {
 	s.gathering = nil
 }
 
-// silent reports that nothing is in hand, and that nothing comes for quietTime.
-func (s *stream) silent() bool { return len(s.unread()) == 0 && !s.arrives(quietTime) }
-
 // arrives reports whether there is more input within a time, and keeps it for fill.
 func (s *stream) arrives(within time.Duration) bool {
 	if len(s.next)+s.backlog.size() == 0 {

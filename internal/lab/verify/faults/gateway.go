@@ -176,7 +176,6 @@ func (n *nemesis) troubleStockClients() {
 	end()
 
 	n.holdGivenUpWrite()
-	n.drainBetweenWrites()
 
 	n.expect("a transaction that has lost its watch undoes nothing", n.recorder.LoseWatch(n.ctx, seen, id, func() {
 		defer n.begin("kill %s within a watch", g.Name)()
@@ -229,20 +228,4 @@ func (n *nemesis) holdGivenUpWrite() {
 	}
 	n.expect("a write that timed out on its way undoes no later one",
 		n.recorder.GiveUp(n.ctx, workload.Gateway{Name: string(last.ID)}, int(n.shard), true, hold, func() { n.imposeAll(far, fault.Rules{}) }))
-}
-
-func (n *nemesis) drainBetweenWrites() {
-	for _, node := range slices.Backward(n.pureFollowers()) {
-		var end func()
-		err := n.recorder.ChangeOwner(n.ctx, node.Addr, func() {
-			end = n.begin("drain %s between two writes of a key", node.ID)
-			n.order(func(l *placement.Layout) error { return l.Retire(placement.Drained, node.ID) })
-		})
-		if !errors.Is(err, workload.ErrOwnsNothing) {
-			n.expect("a key's writes keep their order when its owner changes", err)
-			n.drainAndRestore(node.ID)
-			end()
-			return
-		}
-	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"time"
 
@@ -19,8 +18,6 @@ const (
 	// shortTimeout is a client's own, and also how long a link holds a pipeline.
 	shortTimeout = 400 * time.Millisecond
 	poolRounds   = 100
-	// formerOwnersTime is how long a new owner is promised to wait for a former one.
-	formerOwnersTime = time.Second
 )
 
 // expectValue returns an error unless a linearizable read finds a value.
@@ -113,55 +110,4 @@ func (r *Recorder) PoolOver(ctx context.Context, one, other Gateway, shard int) 
 		return cmp.Or(c.Broken, c.Refused)
 	}
 	return cmp.Or(c.Wrong, c.Broken)
-}
-
-// ErrOwnsNothing is from ChangeOwner.
-var ErrOwnsNothing = errors.New("the node owns no shard")
-
-// ChangeOwner does as a cluster client that renews its map between two writes of a key, once drain has
-// been ordered for their owner. It does not wait for the first, which is behind a commit.
-func (r *Recorder) ChangeOwner(ctx context.Context, ownerAddr string, drain func()) error {
-	ctx, cancel := context.WithTimeout(ctx, 3*patience)
-	defer cancel()
-	ownerAt := func(addr string, shard int) string {
-		if owners := r.ownersAt(ctx, addr); owners != nil {
-			return owners[shard]
-		}
-		return ""
-	}
-	covered := r.Covered()
-	i := slices.IndexFunc(covered, func(shard int) bool { return ownerAt(ownerAddr, shard) == ownerAddr })
-	if i < 0 {
-		return ErrOwnsNothing
-	}
-	key, heir := r.looseKey(covered[i]), ownerAddr
-	for drain(); heir == ownerAddr || ownerAt(heir, covered[i]) != heir; heir = cmp.Or(ownerAt(ownerAddr, covered[i]), ownerAddr) {
-		if !Sleep(ctx, steadyPause) {
-			return errors.New("no map has named a new owner")
-		}
-	}
-	var conns [2]*respConn
-	for i, addr := range []string{ownerAddr, heir} {
-		conn, err := dialRESP(ctx, addr, r.options.Credentials)
-		if err != nil {
-			return err
-		}
-		defer conn.close()
-		if err := conn.pipeline(ctx, [][]string{{"PING"}}, func(reply) {}); err != nil {
-			return err
-		}
-		conns[i] = conn
-	}
-	var first []byte
-	for _, command := range [][]string{{"MULTI"}, {"SET", key, "earlier"}, {"EXEC"}, {"SET", key, "first"}, {"QUIT"}} {
-		first = respclient.AppendCommand(first, command...)
-	}
-	began := time.Now()
-	_, sent := conns[0].conn.Write(first)
-	var second reply
-	err := conns[1].pipeline(ctx, [][]string{{"SET", key, "second"}}, func(got reply) { second = got })
-	if err = errors.Join(sent, err, conns[0].awaitEnd(patience)); err != nil || second.err() != nil || time.Since(began) > formerOwnersTime {
-		return errors.Join(err, second.err())
-	}
-	return r.expectValue(ctx, key, "second")
 }

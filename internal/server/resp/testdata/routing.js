@@ -1,4 +1,4 @@
-// Checks that FCALL keeps a key's CS. commands in order in the cluster clients of ioredis and node-redis.
+// Checks that a key's CS. commands stay in order, however they are spelled, in the cluster clients of ioredis and node-redis.
 import assert from "node:assert/strict";
 import { Cluster } from "ioredis";
 import { createCluster } from "redis";
@@ -7,11 +7,9 @@ const port = process.argv[2];
 const io = new Cluster([{ host: "127.0.0.1", port }]);
 const node = await createCluster({ rootNodes: [{ url: `redis://127.0.0.1:${port}` }] }).connect();
 
-await assert.rejects(io.call("CS.SET", "k", "v"), /send FCALL CS.SET/);
-await assert.rejects(io.watch("k"), /IFVERSION/);
-
 const clients = {
   ioredis: { set: (key, value) => io.set(key, value), call: (name, key, ...args) => io.fcall(name, 1, key, ...args) },
+  "ioredis, plain": { set: (key, value) => io.set(key, value), call: (name, _key, ...args) => io.call(name, ...args) },
   "node-redis": { set: (key, value) => node.set(key, value), call: (name, key, ...args) => node.fCall(name, { keys: [key], arguments: args }) },
 };
 for (const [name, { set, call }] of Object.entries(clients)) {

@@ -1,0 +1,1 @@
+# Each server is a cluster of one master
