@@ -1,6 +1,6 @@
 # A restored store forgets an unheard win, if the holders changed again meanwhile
 
-Status: open.
+Status: fixed.
 
 **Found by** reading [the fix for unheard wins](unheard-win-is-forgotten.md), and then shown in the simulator. It has not been tried on real processes.
 
@@ -16,6 +16,16 @@ It takes a snapshot from between the second layout and the swap, since the nodes
 | Wait for every member and joiner if a list is unknown | Built. It ends the loss in three stories: with new holders, with fewer, and with a restarted proposer. But a plain failover then waits for its dead member, if the store restarts and the holders change once meanwhile. |
 
 The second trades a loss that takes a restore, two layouts and two cuts for a stop that takes only ordinary faults, so it was not kept. `TestS10AFailoverOutlastsARestartOfTheStoreAndAChangeOfHolders` plays that failover.
-Both runs leave a digest of zero, so a rule that tells them apart needs intents that keep every list. That is a new format on the disk and on the wire.
+Both runs left a digest of zero, so the first guess was that a fix needs intents that keep every list, in a new format. That was wrong, since the proposer need not change its list at all.
 
-**Test.** `TestAnUnheardWinBetweenTwoChangesOfHoldersIsForgotten` is expected to fail.
+**Fix.** It has three parts.
+
+1. A proposer keeps the list of its first intent for the whole epoch, and a later layout gets a swap of its own. The intent carries that list whenever it differs from the present one. So the plain failover has a known list, and does not wait.
+2. If a list is still unknown, the swap waits for every member and joiner.
+3. If one of those may have gone back with the store, only the unknown witnesses remember its takeover. So the swap then waits until every node of the cluster has vouched, or has been removed. With the first two parts alone, the story with a restarted proposer and a restored heir still lost its write.
+
+A joiner can now come from a later layout than the list, so it counts as a member of the proposed config whether or not the list has it.
+
+**Cost.** A list is unknown only if a proposer restarted under another layout, or if two proposers had different ones and the holders have changed again. The waits also take a restart of the store in that same epoch.
+
+**Test.** `TestS10AnUnheardWinMayLieBetweenTwoChangesOfHolders` has four stories. All four fail without the fix, and pass under 25 seeds with it.

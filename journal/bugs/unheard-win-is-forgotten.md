@@ -1,6 +1,6 @@
 # A restored store gave out an epoch again, if its winner had never heard of it
 
-Status: fixed from feature level 4, but for [a win between two layouts](unheard-win-between-two-layouts.md). [Another form](heir-of-an-unheard-win-goes-back.md) was found later.
+Status: fixed from feature level 4. Two more forms were found later: [a win between two layouts](unheard-win-between-two-layouts.md), and [an heir that goes back](heir-of-an-unheard-win-goes-back.md).
 
 **Found by** a new random test of the simulator, `TestPassingProposersOverInMoves`, under seed 57. Reading its trace led to the second form. Neither has been shown on real processes.
 
@@ -13,7 +13,7 @@ Status: fixed from feature level 4, but for [a win between two layouts](unheard-
 
 **Cause.** S10 took a proposer that knows of no later config as proof that its swap had no effect.
 
-**Fix.** Unless every member and joiner is heard, those who answer must also overlap any half of the witnesses of each proposed config. And a node that may have seated a joiner names no run in its vouch until the store has a later config, so that the others ask it for its intent. If an intent's digest matches neither the present witnesses, the holders nor a roster, all three lists are counted.
+**Fix.** Unless every member and joiner is heard, those who answer must also overlap any half of the witnesses of each proposed config. And a node that may have seated a joiner names no run in its vouch until the store has a later config, so that the others ask it for its intent.
 
 | Other option | Why not |
 |---|---|

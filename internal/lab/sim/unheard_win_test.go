@@ -1,10 +1,6 @@
 package sim
 
-import (
-	"testing"
-
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
-)
+import "testing"
 
 // Rule S10: a swap can take effect although its proposer never hears that it has won.
 
@@ -165,31 +161,43 @@ func TestAFailoverOutlastsARebootedJoinerAfterBothSecondariesFailed(t *testing.T
 	`, "within 8s writable=yes", "start c \n within 10s writable=yes generation=0")
 }
 
-// The holders change again while the swap is on its way, so no intent says whose witnesses it has stored.
-func TestAnUnheardWinBetweenTwoChangesOfHoldersIsForgotten(t *testing.T) {
-	tellOfLoss(t, knownbug.Always(t, "unheard-win-between-two-layouts", "won epoch 3 of shard 0 again"), `
-		cluster nodes=9
-		holders a,b,c *
-		within 1s epoch=2
-		advance 2s
-		store parks
-		holders a,b,c,f1,f2,f3 *
-		within 3s parked=yes
-		advance 1s
-		isolate a,c,f4,f5,f6
-		holders a,b,c,f4,f5,f6 a,c,f4,f5,f6
-		store up
-		within 15s primary=b writable=yes
-		put k=new                => confirmed
-		isolate b,f1,f2,f3
-	`, `
-		restart-store 2
-		mend-store a c
-		during 15s primary=b
-	`)
+// The holders change again while the swap is on its way. A proposer that runs on still names its first list.
+// One that restarts names another, and nobody can then tell whose witnesses its swap has stored.
+func TestS10AnUnheardWinMayLieBetweenTwoChangesOfHolders(t *testing.T) {
+	for name, c := range map[string]struct{ proposer, heir string }{
+		"its proposer runs on":                          {},
+		"its proposer restarts":                         {proposer: "restart a \n advance 3s"},
+		"its proposer runs on, and its heir goes back":  {heir: "rollback-silently b \n heal a,c,f4,f5,f6 b \n start b"},
+		"its proposer restarts, and its heir goes back": {"restart a \n advance 3s", "rollback-silently b \n heal a,c,f4,f5,f6 b \n start b"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=9
+				holders a,b,c *
+				within 1s epoch=2
+				advance 2s
+				store parks
+				holders a,b,c,f1,f2,f3 *
+				within 3s parked=yes
+				advance 1s
+				isolate a,c,f4,f5,f6
+				holders a,b,c,f4,f5,f6 a,c,f4,f5,f6
+				backup b
+				`+c.proposer+`
+				store up
+				within 15s primary=b writable=yes
+				put k=new                => confirmed
+				isolate b,f1,f2,f3
+				`+c.heir+`
+				restart-store 2
+				mend-store a c
+				during 15s primary=b
+			`)
+		})
+	}
 }
 
-// Its plan then names no one list either.
+// Its plan keeps the first list, so the dead member need not be heard.
 func TestS10AFailoverOutlastsARestartOfTheStoreAndAChangeOfHolders(t *testing.T) {
 	tell(t, `
 		cluster nodes=7

@@ -50,7 +50,7 @@ func (s *Set) someMayHaveGoneBack(vouches shard.Vouches, intent shard.Intent) bo
 			return true
 		}
 	}
-	return slices.ContainsFunc(list, broken) || slices.ContainsFunc(intent.Nodes, onlyVouched)
+	return slices.ContainsFunc(list, broken) || slices.ContainsFunc(intent.Nodes, broken) || slices.ContainsFunc(intent.Nodes, onlyVouched)
 }
 
 // uncorroborated returns the silent nodes that the swap must wait for. intent covers the known ones.
@@ -69,12 +69,34 @@ func (s *Set) uncorroborated(vouches shard.Vouches, intent shard.Intent) []shard
 	}
 	// A member of a proposed config may have taken over with that one's witnesses, and then gone back.
 	for plan, next := range s.proposals(intent) {
+		if next == nil { // Any node of the cluster may have been one.
+			if silent := s.yetToVouch(vouches); silent != nil {
+				return silent
+			}
+			continue
+		}
 		silent, blind := s.silentAmong(next, intent.Nodes, vouches)
 		if silent != nil && blind.seated(s.openSeats(plan, vouches)).MayHideASwap(members, next) {
 			return silent
 		}
 	}
 	return nil
+}
+
+// yetToVouch returns the nodes of the cluster that have neither vouched nor answered.
+func (s *Set) yetToVouch(vouches shard.Vouches) (silent []shard.NodeID) {
+	for _, node := range s.host.Layout.Nodes {
+		if !slices.Contains(vouches.Nodes, node.ID) && !s.answered(node.ID) && !s.removed(node.ID) {
+			silent = append(silent, node.ID)
+		}
+	}
+	return silent
+}
+
+// removed reports that an operator has said that nobody need wait for a node.
+func (s *Set) removed(node shard.NodeID) bool {
+	state := s.host.Layout.States[node]
+	return state == placement.Removing || state == placement.Removed
 }
 
 // openSeats returns how many members of one of a plan's configs could hide a swap of it. The others speak at first hand,
@@ -93,7 +115,7 @@ func (s *Set) accountsFor(m shard.Member, vouches shard.Vouches) bool {
 }
 
 // silentAmong returns the silent members and witnesses, and counts them with those that may have gone back.
-// Joiners count as members.
+// Joiners count as members, even one that came with a later layout than the witnesses.
 func (s *Set) silentAmong(witnesses, joiners []shard.NodeID, vouches shard.Vouches) (silent []shard.NodeID, blind Blind) {
 	config := s.copy.Config()
 	for _, node := range s.informants() {
@@ -102,7 +124,7 @@ func (s *Set) silentAmong(witnesses, joiners []shard.NodeID, vouches shard.Vouch
 		case member && !s.accountsFor(listed, vouches):
 			blind.Members++
 		case member:
-		case !slices.Contains(witnesses, node):
+		case !slices.Contains(witnesses, node) && !slices.Contains(joiners, node):
 			continue
 		case s.answeredIntact(node) && !s.testimony(node).Broken:
 		case slices.Contains(joiners, node):
@@ -115,7 +137,7 @@ func (s *Set) silentAmong(witnesses, joiners []shard.NodeID, vouches shard.Vouch
 			continue
 		}
 		blind.Unheard++
-		if state := s.host.Layout.States[node]; !heard && state != placement.Removing && state != placement.Removed {
+		if !heard && !s.removed(node) {
 			silent = append(silent, node)
 		}
 	}
