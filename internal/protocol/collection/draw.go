@@ -9,38 +9,26 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// drawNeighbours is how many neighbours a member of a large collection is drawn from. The first after a
-// random hash would be as likely as the gap before it is wide.
-const drawNeighbours = 16
-
 func (r *Runner) below(n int) int {
 	r.Drew = true
 	return rand.New(&r.random).IntN(n)
 }
 
-// draw returns a random member of a large collection.
-func (c *collection) draw() (drawn item, found bool) {
-	skip := c.runner.below(min(drawNeighbours, c.size))
-	for _, from := range [...]nameHash{nameHash(c.runner.random.Uint64()), 0} {
-		if !found {
-			c.eachFrom(from, skip+1, func(it item) bool {
-				drawn, found, skip = it, skip == 0, skip-1
-				return !found
-			})
-		}
-	}
-	return drawn, found
-}
-
-// stepsPerDraw of a walk take about as long as the seek of one draw.
-const stepsPerDraw = 128
+const (
+	// stepsPerDraw of a walk take about as long as the seeks of one draw.
+	stepsPerDraw = 256
+	// mostVisitsPerDraw is what a draw costs on average where the members lie unevenly.
+	mostVisitsPerDraw = 16
+	// leastSampledSize is where a walk to a random member starts to cost more visits than a sampler.
+	leastSampledSize = 128
+)
 
 // drawsCheaply reports that so many members had better be drawn one by one than in a walk over all. That must
 // visit fewer than there are. A query with visits to spare still takes the walk if that is quicker.
 func (c *collection) drawsCheaply(count int) bool {
 	r := c.runner
 	walks := r.prefersWalks() && count > max(c.size/stepsPerDraw, leastWalkedRun) && c.size <= r.visits/2
-	return c.large && count <= c.size/drawNeighbours && !walks
+	return c.large && c.size >= leastSampledSize && count <= c.size/mostVisitsPerDraw && !walks
 }
 
 // only returns the member with or without its value.
@@ -66,11 +54,12 @@ func (c *collection) pickDistinct(count int, withValues bool) {
 	case count == 0:
 	case count >= c.size:
 		c.each(func(it item) bool { return r.pick(it.only(withValues)) })
-	case c.drawsCheaply(count) && count*(drawNeighbours/2) > r.visits+drawNeighbours: // It would only fail later.
+	case c.drawsCheaply(count) && count*leastVisitsPerDraw > r.visits: // It would only fail later.
 		r.Stop()
 	case c.drawsCheaply(count):
+		members := newSampler(c)
 		for index := (pickIndex{}); r.picked.len() < count; {
-			it, found := c.draw()
+			it, found := members.draw()
 			if !found {
 				return
 			}
@@ -91,8 +80,9 @@ func (c *collection) pickAny(count int, withValues bool) {
 	switch r := c.runner; {
 	case c.size == 0:
 	case c.drawsCheaply(count):
+		members := newSampler(c)
 		for range count {
-			if it, found := c.draw(); !found || !r.pick(it.only(withValues)) {
+			if it, found := members.draw(); !found || !r.pick(it.only(withValues)) {
 				return
 			}
 		}
