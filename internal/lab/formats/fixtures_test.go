@@ -4,9 +4,12 @@ import (
 	"archive/zip"
 	"bytes"
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -38,7 +41,7 @@ func dial(t *testing.T, c *devcluster.Cluster) *cascade.Client {
 
 func run(t *testing.T, c *devcluster.Cluster, args ...string) string {
 	t.Helper()
-	out, err := exec.CommandContext(t.Context(), devclustertest.Binary(t), append(args, "--addr", c.Addr())...).CombinedOutput()
+	out, err := exec.CommandContext(t.Context(), c.Nodes[0].Argv[0], append(args, "--addr", c.Addr())...).CombinedOutput()
 	if err != nil {
 		t.Fatalf("cascade %s: %v\n%s", args[0], err, out)
 	}
@@ -80,17 +83,86 @@ func wantRows(t *testing.T, c *devcluster.Cluster, rows []row, sameVersions bool
 			existing++
 		}
 		for _, n := range c.Nodes {
-			got, err := client.Get(t.Context(), string(want.Key), cascade.Local(n.ID), cascade.MaxAge(0))
+			get, there := client.Get, []cascade.ReadOption{cascade.Local(n.ID), cascade.MaxAge(0)}
+			if want.Type != cascade.TypeString {
+				get = client.Type
+				wantMembers(t, client, want, there)
+			}
+			got, err := get(t.Context(), string(want.Key), there...)
 			must(t, err)
-			if !bytes.Equal(got.Value, want.Value) || !got.ExpiresAt.Equal(want.ExpiresAt) ||
+			if got.Type != want.Type || !bytes.Equal(got.Value, want.Value) || !got.ExpiresAt.Equal(want.ExpiresAt) ||
 				got.Exists() != (want.Version != 0) || sameVersions && got.Version != want.Version {
 				t.Errorf("%s has %q at version %d as %.30q until %v; want version %d, %.30q until %v",
 					n.ID, want.Key, got.Version, got.Value, got.ExpiresAt, want.Version, want.Value, want.ExpiresAt)
 			}
 		}
 	}
-	if exported := strings.Count(run(t, c, "export"), `{"key`); exported != existing || existing == 0 {
+	if exported := len(slices.Compact(exportedKey.FindAllString(run(t, c, "export"), -1))); exported != existing || existing == 0 {
 		t.Errorf("the cluster has %d rows, want %d", exported, existing)
+	}
+}
+
+// exportedKey matches the start of a line of an export. A collection may take several lines.
+var exportedKey = regexp.MustCompile(`(?m)^\{"key\w*":"[^"]*"`)
+
+// wantMembers reads a collection by its names, and a sorted set by its scores too, which are stored apart.
+func wantMembers(t *testing.T, client *cascade.Client, want row, there []cascade.ReadOption) {
+	var got []cascade.Member
+	for member, err := range client.Members(t.Context(), string(want.Key), there...) {
+		must(t, err)
+		got = append(got, member)
+	}
+	slices.SortFunc(got, func(a, b cascade.Member) int { return strings.Compare(a.Name, b.Name) })
+	if fmt.Sprint(got) != fmt.Sprint(want.Members) {
+		t.Errorf("%q has the members %v, want %v", want.Key, got, want.Members)
+	}
+	if want.Type != cascade.TypeSortedSet {
+		return
+	}
+	ranked, err := client.ZRange(t.Context(), string(want.Key), cascade.ByRank(0, -1), there...)
+	must(t, err)
+	if !slices.EqualFunc(ranked.Value, want.Members, func(a cascade.Scored, b cascade.Member) bool { return a.Member == b.Name && a.Score == b.Score }) {
+		t.Errorf("%q is in the order %v, want %v", want.Key, ranked.Value, want.Members)
+	}
+}
+
+// has reports that a fixture holds a file or folder, which the oldest do not.
+func has(dir, name string) bool {
+	_, err := os.Stat(filepath.Join(dir, name))
+	return err == nil
+}
+
+func homeTag(t *testing.T, client *cascade.Client) string {
+	tag, err := client.Tag(t.Context(), homeRegion, homedUser)
+	must(t, err)
+	return tag
+}
+
+// wantHome checks that a user has the tag that the fixture's cluster gave her.
+func wantHome(t *testing.T, c *devcluster.Cluster, dir string) {
+	if !has(dir, homeName) {
+		return
+	}
+	var want string
+	readJSON(t, filepath.Join(dir, homeName), &want)
+	if got := homeTag(t, dial(t, c)); got != want {
+		t.Errorf("the home gives the tag %s, want %s", got, want)
+	}
+}
+
+// wantReplies repeats the fixture's writes that have replies.
+func wantReplies(t *testing.T, client *cascade.Client, dir string) {
+	if !has(dir, repliesName) {
+		return
+	}
+	var all []answered
+	readJSON(t, filepath.Join(dir, repliesName), &all)
+	for _, want := range all {
+		got, err := client.Batch(t.Context(), cascade.CommandOp(want.Command, cascade.RequestID(want.ID)))
+		must(t, err)
+		if len(got.Replies) != 1 || !slices.Equal(got.Replies[0].Strings(), want.Reply) {
+			t.Errorf("a repeat of %v got %q, want %q", want.Command, got.Replies, want.Reply)
+		}
 	}
 }
 
@@ -120,7 +192,9 @@ func TestEveryFolderOpensWithItsDataWhole(t *testing.T) {
 			_, _, err := client.Increment(t.Context(), counterKey, 1, cascade.RequestID(id))
 			must(t, err)
 		}
+		wantReplies(t, client, dir)
 		wantRows(t, c, rows, true)
+		wantHome(t, c, dir)
 		for _, n := range c.Nodes {
 			if log, err := os.ReadFile(n.Log); err != nil || bytes.Contains(log, []byte("repairing damage")) {
 				t.Errorf("%s did not read its own folder (%v):\n%s", n.ID, err, log)
@@ -129,10 +203,21 @@ func TestEveryFolderOpensWithItsDataWhole(t *testing.T) {
 	})
 }
 
+func wantRestored(t *testing.T, dir, name string, rows []row) {
+	c := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 3})
+	run(t, c, "restore", filepath.Join(dir, name))
+	wantRows(t, c, rows, false)
+	wantHome(t, c, dir)
+}
+
 func TestEveryBackupRestores(t *testing.T) {
+	eachFixture(t, func(t *testing.T, dir string, rows []row) { wantRestored(t, dir, backupName, rows) })
+}
+
+func TestEveryArchiveRestores(t *testing.T) {
 	eachFixture(t, func(t *testing.T, dir string, rows []row) {
-		c := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 3})
-		run(t, c, "restore", filepath.Join(dir, backupName))
-		wantRows(t, c, rows, false)
+		if has(dir, archiveName) {
+			wantRestored(t, dir, archiveName, rows)
+		}
 	})
 }
