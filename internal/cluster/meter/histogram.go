@@ -58,8 +58,8 @@ func (h Histogram) Quantile(q float64) time.Duration {
 	return 0
 }
 
-// since returns what h has gained over an earlier copy of itself.
-func (h Histogram) since(earlier Histogram) Histogram {
+// Since returns what h has gained over an earlier copy of itself.
+func (h Histogram) Since(earlier Histogram) Histogram {
 	gained, end := make(Histogram, len(h)), 0
 	for i := range h {
 		if gained[i] = h[i] - earlier[i]; gained[i] > 0 {
@@ -74,6 +74,9 @@ type Latencies struct {
 	counts [buckets]atomic.Uint64
 	micros atomic.Uint64 // Nanoseconds would overflow within a node's life.
 }
+
+// Add counts one latency.
+func (l *Latencies) Add(d time.Duration) { l.add(d, 1) }
 
 func (l *Latencies) add(d time.Duration, weight uint64) {
 	l.counts[bucketOf(d)].Add(weight)

@@ -180,7 +180,7 @@ func (m *Meter) totals(now shard.Instant, usage Usage) totals {
 func (t totals) since(from totals) wire.Traffic {
 	traffic := wire.Traffic{
 		Period: t.at.Sub(from.at), CPU: t.CPU - from.CPU, Refused: t.Refused - from.Refused,
-		ReadLatency: t.readLatency.since(from.readLatency), WriteLatency: t.writeLatency.since(from.writeLatency),
+		ReadLatency: t.readLatency.Since(from.readLatency), WriteLatency: t.writeLatency.Since(from.writeLatency),
 	}
 	for id := range t.reads {
 		if reads, writes := t.reads[id]-from.reads[id], t.writes[id]-from.writes[id]; reads+writes > 0 {

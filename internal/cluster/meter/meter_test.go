@@ -40,7 +40,7 @@ func TestQuantilesOfMergedHistograms(t *testing.T) {
 		halves[i/500].add(time.Duration(i)*time.Millisecond, 1)
 	}
 	var all Histogram
-	all.Add(halves[0].Histogram().since(make(Histogram, buckets)))
+	all.Add(halves[0].Histogram().Since(make(Histogram, buckets)))
 	all.Add(halves[1].Histogram())
 	if p50, p99 := all.Quantile(0.5), all.Quantile(0.99); !near(p50, 500*time.Millisecond) || !near(p99, 990*time.Millisecond) {
 		t.Fatalf("p50 %v, p99 %v", p50, p99)

@@ -8,6 +8,7 @@ package admit
 import (
 	"runtime"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -22,6 +23,9 @@ const (
 
 // Line gives out turns in order of arrival.
 type Line struct {
+	// Waited is told of each turn that did not begin at once. It may be nil.
+	Waited func(time.Duration)
+
 	places chan struct{}
 	bytes  atomic.Int64 // Since a turn last yielded for that reason.
 }
@@ -48,11 +52,19 @@ func (t *Turn) Begin(bytes int) {
 	case t.line.places <- struct{}{}:
 	default:
 		t.yields = true
-		t.line.places <- struct{}{}
+		t.line.await()
 	}
 	if t.held = true; t.line.bytes.Add(int64(bytes)) >= yieldBytes {
 		t.line.bytes.Store(0)
 		t.yields = true
+	}
+}
+
+func (l *Line) await() {
+	asked := time.Now()
+	l.places <- struct{}{}
+	if l.Waited != nil {
+		l.Waited(time.Since(asked))
 	}
 }
 

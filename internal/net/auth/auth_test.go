@@ -164,7 +164,7 @@ func TestAuthorityStepsKeepTheirOrder(t *testing.T) {
 func TestOnlyAnAdminChanges(t *testing.T) {
 	m := newMaster(t)
 	guarded := mustLoad(t, m.Server(Node)).Guard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
-	for _, request := range [][2]string{{"POST", "/"}, {"DELETE", "/healthz"}} {
+	for _, request := range [][2]string{{"POST", "/"}, {"DELETE", "/healthz"}, {"GET", ProfilesPath + "heap"}} {
 		for name, want := range map[string]int{"read-write": http.StatusForbidden, "admin": http.StatusOK} {
 			r, w := httptest.NewRequest(request[0], request[1], nil), httptest.NewRecorder()
 			r.SetBasicAuth("", mustLoad(t, m.Client(name)).Token())

@@ -38,8 +38,12 @@ func (c *Credentials) Guard(next http.Handler) http.Handler {
 // Knows reports whether a request has a valid token.
 func (c *Credentials) Knows(r *http.Request) bool { return c.Check(tokenOf(r)) != None }
 
+// ProfilesPath begins the paths of Go's profiles, which only an admin may take.
+const ProfilesPath = "/debug/pprof/"
+
 func accessFor(r *http.Request) Access {
-	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+	changes := r.Method != http.MethodGet && r.Method != http.MethodHead
+	if changes || strings.HasPrefix(r.URL.Path, ProfilesPath) {
 		return Admin
 	}
 	return ReadOnly

@@ -26,6 +26,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	status := c.node.status()
 	c.describeNode(out)
 	c.countMessages(out)
+	c.describeLoad(out)
 	counter := func(name, help string, value uint64) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("cascade_"+name, help, nil, nil), prometheus.CounterValue, float64(value))
 	}
@@ -99,10 +100,25 @@ func (c collector) describeNode(out chan<- prometheus.Metric) {
 	out <- web.Histogram("command_duration_seconds", web.CommandsHelp, &traffic.CommandLatency)
 }
 
+// describeLoad shows where work waits, and what becomes of writes.
+func (c collector) describeLoad(out chan<- prometheus.Metric) {
+	load := &c.node.engine.load
+	out <- web.Histogram("lock_wait_seconds", "How long steps of the protocol have waited for the node's lock.", &load.lockWaits)
+	out <- web.Histogram("client_wait_seconds", "From the arrival of a batch of writes until its step.", &load.clientWaits)
+	out <- web.Histogram("turn_wait_seconds", "How long Go clients' connections have waited for a turn, if they had to.", &load.turnWaits)
+	for cause := range stepCauses {
+		out <- web.LabelledHistogram("step_duration_seconds", "How long steps have held the node's lock.", prometheus.Labels{"for": cause.String()}, &load.steps[cause])
+	}
+	writes := prometheus.NewDesc("cascade_write_requests_total", "Writes that were given to the protocol, came after their deadlines, or were refused with OVERLOADED.", []string{"fate"}, nil)
+	out <- prometheus.MustNewConstMetric(writes, prometheus.CounterValue, float64(load.taken.Load()), "taken")
+	out <- prometheus.MustNewConstMetric(writes, prometheus.CounterValue, float64(load.overdue.Load()), "overdue")
+	out <- prometheus.MustNewConstMetric(writes, prometheus.CounterValue, float64(load.overloaded.Load()), "overloaded")
+}
+
 // countMessages shows what the other nodes make this one work on.
 func (c collector) countMessages(out chan<- prometheus.Metric) {
 	var heard wire.Tally
-	c.node.engine.step(func(c *core.Core) { heard = c.Heard() })
+	c.node.engine.look(func(c *core.Core) { heard = c.Heard() })
 	frames := prometheus.NewDesc("cascade_peer_frames_received_total", "Frames from other nodes.", nil, nil)
 	out <- prometheus.MustNewConstMetric(frames, prometheus.CounterValue, float64(heard.Frames))
 	messages := prometheus.NewDesc("cascade_peer_messages_received_total", "Messages in those frames.", []string{"kind"}, nil)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"runtime"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cascade-kv/cascade/internal/protocol/core"
 	"github.com/cascade-kv/cascade/internal/storage/folder"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -46,11 +48,52 @@ func TestACrowdOfObserversTakesFewSteps(t *testing.T) {
 	for countStacks("sync.(*Mutex).lockSlow") < crowd*len(observers) {
 		time.Sleep(time.Millisecond)
 	}
-	if queued := countStacks("(*engine).step"); queued > len(observers) {
+	if queued := countStacks("(*engine).lock"); queued > len(observers) {
 		t.Errorf("%d observers are ahead of the protocol's next step", queued)
 	}
 	n.engine.mu.Unlock()
 	asking.Wait()
+}
+
+// The goroutine that has the lock stands for a queue of any length: the look needs no place in it.
+func TestALookIsServedByWhicheverStepComesNext(t *testing.T) {
+	var e engine
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	looked := make(chan *core.Core)
+	go func() {
+		var seen *core.Core
+		e.look(func(c *core.Core) { seen = c })
+		looked <- seen
+	}()
+	for !e.looks.any.Load() {
+		runtime.Gosched()
+	}
+	stepping := new(core.Core)
+	e.looks.serve(stepping)
+	if <-looked != stepping {
+		t.Error("the look was not taken")
+	}
+}
+
+func TestOverloadIsLoggedAndCalmIsNot(t *testing.T) {
+	for name, test := range map[string]struct {
+		happen func(*load)
+		want   string
+	}{
+		"calm":    {func(l *load) { l.lockWaits.Add(time.Millisecond) }, ""},
+		"a wait":  {func(l *load) { l.turnWaits.Add(time.Second) }, "turn_wait_p99=1"},
+		"refusal": {func(l *load) { l.noteRefusal(wire.Refuse(wire.Overloaded, "no")) }, "writes_overloaded=1"},
+	} {
+		var l load
+		var log strings.Builder
+		before := l.totals()
+		test.happen(&l)
+		l.totals().logSince(before, slog.New(slog.NewTextHandler(&log, nil)))
+		if !strings.Contains(log.String(), test.want) || test.want == "" && log.Len() > 0 {
+			t.Errorf("%s: logged %q", name, log.String())
+		}
+	}
 }
 
 func TestASharedLookIsNeverOlderThanItsCall(t *testing.T) {

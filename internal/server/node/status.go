@@ -70,7 +70,7 @@ func (n *node) status() wire.NodeStatus {
 // statusAnd also calls inStep, inside the step that describes the copies.
 func (n *node) statusAnd(inStep func([]wire.CopyStatus)) wire.NodeStatus {
 	status := wire.NodeStatus{Node: n.ID, Machine: n.Machine, CPU: threads.CPU(), Memory: machine.Resident(), Store: n.storeStatus(), Disk: n.diskReport()}
-	n.engine.step(func(c *core.Core) {
+	n.engine.look(func(c *core.Core) {
 		status.Boot, status.Leaving, status.Counts, status.Copies = c.Self().Boot, c.Leaving(), c.Counts(), c.Copies()
 		status.Store.Floor, status.ClockSkew, status.Held = c.Floor(), c.ClockSkew(), c.Held()
 		if tie := c.TimeOfDay().Tie; tie.Tied() {

@@ -11,6 +11,11 @@ const CommandsHelp = "From a Redis command's arrival at the machine until the re
 
 // Histogram exports one bucket for each doubling.
 func Histogram(name, help string, latencies *meter.Latencies) prometheus.Metric {
+	return LabelledHistogram(name, help, nil, latencies)
+}
+
+// LabelledHistogram is Histogram, for one of several that share a name.
+func LabelledHistogram(name, help string, labels prometheus.Labels, latencies *meter.Latencies) prometheus.Metric {
 	var count uint64
 	buckets := map[float64]uint64{}
 	for i, n := range latencies.Histogram() {
@@ -18,5 +23,5 @@ func Histogram(name, help string, latencies *meter.Latencies) prometheus.Metric 
 			buckets[meter.Bound(i).Seconds()] = count
 		}
 	}
-	return prometheus.MustNewConstHistogram(prometheus.NewDesc("cascade_"+name, help, nil, nil), count, latencies.Seconds(), buckets)
+	return prometheus.MustNewConstHistogram(prometheus.NewDesc("cascade_"+name, help, nil, labels), count, latencies.Seconds(), buckets)
 }

@@ -28,7 +28,7 @@ const (
 	writeTimeout = 2 * time.Minute
 )
 
-// NewMux returns the handler of /metrics, /healthz and /readyz. unready returns why the server is not ready, or "".
+// NewMux returns the handler of /metrics, /healthz, /readyz and the profiles. unready returns why the server is not ready, or "".
 func NewMux(unready func() string, metrics ...prometheus.Collector) *http.ServeMux {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(metrics...)
@@ -43,6 +43,7 @@ func NewMux(unready func() string, metrics ...prometheus.Collector) *http.ServeM
 		}
 		fmt.Fprintln(w, "ready")
 	})
+	handleProfiles(mux)
 	return mux
 }
 
