@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -119,7 +119,7 @@ func ifPresent[T any](convert func(Reply) T) func(Reply) *T {
 // words is a Redis command, with its name first.
 type words [][]byte
 
-func command(name string, rest ...string) words { return words{[]byte(name)}.with(rest...) }
+func wordsOf(name string, rest ...string) words { return words{[]byte(name)}.with(rest...) }
 
 func (w words) with(more ...string) words {
 	for _, word := range more {
@@ -129,7 +129,7 @@ func (w words) with(more ...string) words {
 }
 
 func (w words) op(opts []WriteOption) Op {
-	call, bad := collection.Parse(w)
+	call, bad := command.Parse(w)
 	if bad != nil {
 		return Op{bad: bad}
 	}
@@ -147,7 +147,7 @@ func (s *Session) Query(ctx context.Context, command []string, opts ...ReadOptio
 }
 
 func query[T any](ctx context.Context, s *Session, w words, opts []ReadOption, convert func(Reply) T) (Found[T], error) {
-	call, bad := collection.Parse(w)
+	call, bad := command.Parse(w)
 	if bad != nil {
 		return Found[T]{}, &Error{Refusal: *bad}
 	}

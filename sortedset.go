@@ -55,7 +55,7 @@ func (s Span) Limit(skip, count int) Span {
 
 // ZAddOp stores members of a sorted set. Its result is how many are new. For Redis's options, see CommandOp.
 func ZAddOp(key string, members []Scored, opts ...WriteOption) Op {
-	w := command("zadd", key)
+	w := wordsOf("zadd", key)
 	for _, m := range members {
 		w = w.with(formatScore(m.Score), m.Member)
 	}
@@ -64,12 +64,12 @@ func ZAddOp(key string, members []Scored, opts ...WriteOption) Op {
 
 // ZIncrByOp adds to a member's score, an absent one counting as zero. Its Reply is the sum.
 func ZIncrByOp(key, member string, by float64, opts ...WriteOption) Op {
-	return command("zincrby", key, formatScore(by), member).op(opts)
+	return wordsOf("zincrby", key, formatScore(by), member).op(opts)
 }
 
 // ZRemOp removes members of a sorted set. Its result is how many existed.
 func ZRemOp(key string, members []string, opts ...WriteOption) Op {
-	return command("zrem", key).with(members...).op(opts)
+	return wordsOf("zrem", key).with(members...).op(opts)
 }
 
 // ZRemRangeOp removes a range. Its result is how many members that had. ByRank(0, -101) keeps the highest 100.
@@ -77,17 +77,17 @@ func ZRemRangeOp(key string, span Span, opts ...WriteOption) Op {
 	if span.reverse || span.limit != nil {
 		return Op{bad: wire.Refuse(wire.Invalid, "only a read takes Reverse and Limit")}
 	}
-	return command("zremrange"+span.by, key, span.low, span.high).op(opts)
+	return wordsOf("zremrange"+span.by, key, span.low, span.high).op(opts)
 }
 
 // ZPopMinOp removes up to count of the lowest members. Its Reply has them, each followed by its score.
 func ZPopMinOp(key string, count int, opts ...WriteOption) Op {
-	return command("zpopmin", key, strconv.Itoa(count)).op(opts)
+	return wordsOf("zpopmin", key, strconv.Itoa(count)).op(opts)
 }
 
 // ZPopMaxOp is ZPopMinOp for the highest.
 func ZPopMaxOp(key string, count int, opts ...WriteOption) Op {
-	return command("zpopmax", key, strconv.Itoa(count)).op(opts)
+	return wordsOf("zpopmax", key, strconv.Itoa(count)).op(opts)
 }
 
 // ZAdd runs a ZAddOp.
@@ -122,7 +122,7 @@ func (s *Session) ZPopMax(ctx context.Context, key string, count int, opts ...Wr
 
 // ZRange reads a range of up to 4 MiB. ByRank(0, 19).Reverse() is the highest 20. A range by name comes without scores.
 func (s *Session) ZRange(ctx context.Context, key string, span Span, opts ...ReadOption) (Found[[]Scored], error) {
-	w := command("zrange", key, span.low, span.high).with(span.limit...)
+	w := wordsOf("zrange", key, span.low, span.high).with(span.limit...)
 	if span.by != "byrank" {
 		if w = w.with(span.by); span.reverse {
 			w[2], w[3] = w[3], w[2]
@@ -141,31 +141,31 @@ func (s *Session) ZRange(ctx context.Context, key string, span Span, opts ...Rea
 
 // ZScore reads a member's score, which is nil if there is no such member.
 func (s *Session) ZScore(ctx context.Context, key, member string, opts ...ReadOption) (Found[*float64], error) {
-	return query(ctx, s, command("zscore", key, member), opts, ifPresent(Reply.Float))
+	return query(ctx, s, wordsOf("zscore", key, member), opts, ifPresent(Reply.Float))
 }
 
 // ZMScore is ZScore for several members.
 func (s *Session) ZMScore(ctx context.Context, key string, members []string, opts ...ReadOption) (Found[[]*float64], error) {
-	return query(ctx, s, command("zmscore", key).with(members...), opts, func(r Reply) []*float64 { return eachOf(r, 1, ifPresent(Reply.Float)) })
+	return query(ctx, s, wordsOf("zmscore", key).with(members...), opts, func(r Reply) []*float64 { return eachOf(r, 1, ifPresent(Reply.Float)) })
 }
 
 // ZRank reads how many members are below one, which is nil if there is no such member. It takes
 // time for each member between that one and the nearer end.
 func (s *Session) ZRank(ctx context.Context, key, member string, opts ...ReadOption) (Found[*int], error) {
-	return query(ctx, s, command("zrank", key, member), opts, ifPresent(Reply.Int))
+	return query(ctx, s, wordsOf("zrank", key, member), opts, ifPresent(Reply.Int))
 }
 
 // ZRevRank is ZRank for the members above one.
 func (s *Session) ZRevRank(ctx context.Context, key, member string, opts ...ReadOption) (Found[*int], error) {
-	return query(ctx, s, command("zrevrank", key, member), opts, ifPresent(Reply.Int))
+	return query(ctx, s, wordsOf("zrevrank", key, member), opts, ifPresent(Reply.Int))
 }
 
 // ZCount counts the members from one score to another, both included.
 func (s *Session) ZCount(ctx context.Context, key string, low, high float64, opts ...ReadOption) (Found[int], error) {
-	return query(ctx, s, command("zcount", key, formatScore(low), formatScore(high)), opts, Reply.Int)
+	return query(ctx, s, wordsOf("zcount", key, formatScore(low), formatScore(high)), opts, Reply.Int)
 }
 
 // ZCard counts a sorted set's members.
 func (s *Session) ZCard(ctx context.Context, key string, opts ...ReadOption) (Found[int], error) {
-	return query(ctx, s, command("zcard", key), opts, Reply.Int)
+	return query(ctx, s, wordsOf("zcard", key), opts, Reply.Int)
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -137,7 +137,7 @@ func outlastOverload(ctx context.Context, plan route.Plan, attempt func(route.Pl
 // changesOf returns an entry's effects under tag, or all of them if tag is empty.
 func changesOf(entry shard.Entry, tag []byte) []Change {
 	var changes []Change
-	for e := range collection.Changes(entry) {
+	for e := range command.Changes(entry) {
 		if !e.Under(tag) {
 			continue
 		}

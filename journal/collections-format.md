@@ -1,6 +1,6 @@
 # The format of hashes, sets and sorted sets
 
-[Another entry](collections-commands.md) has the commands, and `internal/protocol/collection/format.go` the encodings within a head and a name.
+[Another entry](collections-commands.md) has the commands, and `internal/protocol/command/format.go` the encodings within a head and a name.
 A collection becomes large past 1 KiB. No other size was measured.
 
 **Problem.** Profiles, settings and inboxes are hashes and trimmed sorted sets in Redis, and Cascade has only strings. Backups, feeds and the read path of the state

@@ -14,7 +14,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/cascade-kv/cascade"
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 )
 
 // printable returns plain text as it is, and anything else as a Go string
@@ -82,7 +82,7 @@ func memberFields(t cascade.Type, m cascade.Member) string {
 	case cascade.TypeHash:
 		return printable(m.Name) + "\t" + printable(string(m.Value))
 	case cascade.TypeSortedSet:
-		return printable(m.Name) + "\t" + string(collection.AppendScore(nil, m.Score))
+		return printable(m.Name) + "\t" + string(command.AppendScore(nil, m.Score))
 	default:
 		return printable(m.Name)
 	}

@@ -19,7 +19,7 @@ const (
 //
 //	dialect count key:bytes... name:bytes argument:bytes...
 //
-// The count is that of the further keys. Package collection gives it its meaning.
+// The count is that of the further keys. Package command gives it its meaning.
 type Command []byte
 
 // AppendCommand appends a Command to dst.

@@ -11,12 +11,12 @@ const (
 	OpDelete                      // Result: 1 if the key existed, else 0.
 	OpIncrement                   // Adds Number to a decimal int64, absent being 0, and keeps the expiry. Result: the sum.
 	OpExpire                      // Changes only the expiry. Result: 1 if the key exists, else 0; with ExpiryNever, 1 only if it had one.
-	OpCheck                       // Only tests the condition; see also Unchanged and mutate.TimeRange. Result: 1.
+	OpCheck                       // Only tests the condition; see also Unchanged and command.TimeRange. Result: 1.
 	OpDeleteTag                   // Deletes every key whose tag is Key. Takes no condition. Result: 1.
 	// OpCommand runs the Command in Value, whose first key is Key. Result: its reply, if that is an
 	// integer. Any other is among the outcome's Replies. It needs Level3, as do the next two.
 	OpCommand
-	// OpRead has the key's row as its reply, with the value only if Number is 1; see mutate.RowIn. Result: the time of day.
+	// OpRead has the key's row as its reply, with the value only if Number is 1; see command.RowIn. Result: the time of day.
 	OpRead
 	OpTryIncrement // An OpIncrement whose failure is only its own, and becomes its reply.
 )
@@ -180,7 +180,7 @@ const (
 // Outcome is what a write's caller is told, the first time and on any repeat.
 type Outcome struct {
 	Failure Failure
-	Results []int64 // One for each op. After a failure, the index of the op that failed; see also mutate.Missed.
+	Results []int64 // One for each op. After a failure, the index of the op that failed; see also command.Missed.
 	// Replies is nil, or has one for each result. It is in RESP, and empty where the result says it all.
 	Replies [][]byte
 }

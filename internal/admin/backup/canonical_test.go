@@ -5,12 +5,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 )
 
 // canonical returns a line that is the same for equal items.
 func (it item) canonical() string {
-	it.members = slices.SortedFunc(slices.Values(it.members), func(a, b collection.Member) int { return bytes.Compare(a.Name, b.Name) })
+	it.members = slices.SortedFunc(slices.Values(it.members), func(a, b command.Member) int { return bytes.Compare(a.Name, b.Name) })
 	return string(appendLine(nil, it))
 }
 

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -34,7 +34,7 @@ type foldedKey struct {
 
 // foldedMember knows when it came, since a small collection keeps that order.
 type foldedMember struct {
-	collection.Member
+	command.Member
 	at changeNumber
 }
 
@@ -42,7 +42,7 @@ func newFold() *fold { return &fold{keys: map[string]*foldedKey{}, erased: map[s
 
 // apply takes only what changes keys, so a published message is never replayed.
 func (f *fold) apply(e shard.Entry) {
-	for c := range collection.Changes(e) {
+	for c := range command.Changes(e) {
 		switch f.changes++; c.Kind {
 		case shard.DeleteTag:
 			f.erased[string(c.Key)] = f.changes
@@ -54,7 +54,7 @@ func (f *fold) apply(e shard.Entry) {
 	}
 }
 
-func (f *fold) put(c collection.Change) {
+func (f *fold) put(c command.Change) {
 	k, partial := f.keys[string(c.Key)], c.Type.IsCollection() && !c.Whole
 	if k == nil || !partial {
 		k = &foldedKey{onBase: partial}
@@ -70,7 +70,7 @@ func (f *fold) put(c collection.Change) {
 	}
 	for _, m := range c.Members {
 		f.changes++
-		k.members[string(m.Name)] = &foldedMember{collection.Member{Name: bytes.Clone(m.Name), Value: bytes.Clone(m.Value), Score: m.Score}, f.changes}
+		k.members[string(m.Name)] = &foldedMember{command.Member{Name: bytes.Clone(m.Name), Value: bytes.Clone(m.Value), Score: m.Score}, f.changes}
 	}
 }
 
@@ -80,7 +80,7 @@ func (f *fold) filter(it item, emit func(item) error) error {
 	case f.erased[string(shard.Tag(it.Key))] != 0 || k != nil && !k.onBase:
 		return nil
 	case k != nil:
-		it.members = slices.DeleteFunc(it.members, func(m collection.Member) bool {
+		it.members = slices.DeleteFunc(it.members, func(m command.Member) bool {
 			_, changed := k.members[string(m.Name)]
 			return changed
 		})
@@ -111,7 +111,7 @@ func (f *fold) emit(emit func(item) error) (err error) {
 	return nil
 }
 
-func (k *foldedKey) eachMember(yield func(collection.Member) bool) {
+func (k *foldedKey) eachMember(yield func(command.Member) bool) {
 	left := slices.DeleteFunc(slices.Collect(maps.Values(k.members)), func(m *foldedMember) bool { return m == nil })
 	slices.SortFunc(left, func(a, b *foldedMember) int { return cmp.Compare(a.at, b.at) })
 	for _, m := range left {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"iter"
 
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -20,13 +20,13 @@ const (
 // item is one line: a string, or some or all of the members of a collection. Its Type is never shard.Large.
 type item struct {
 	shard.Row
-	members []collection.Member
+	members []command.Member
 	// continues says that it adds to the key's collection. Any other item replaces its key.
 	continues bool
 }
 
 // memberCost is about what a member adds to a log. A sorted set logs each twice.
-func (it *item) memberCost(m collection.Member) int {
+func (it *item) memberCost(m command.Member) int {
 	return 2*(len(it.Key)+len(m.Name)) + len(m.Value) + memberOverhead
 }
 
@@ -39,7 +39,7 @@ func (it *item) cost() int {
 }
 
 // split gives visit the members as pieces of the item, each of which fits a batch.
-func (it item) split(members iter.Seq[collection.Member], visit func(item) error) error {
+func (it item) split(members iter.Seq[command.Member], visit func(item) error) error {
 	it.Type, it.Value, it.members = it.Type&^shard.Large, nil, nil
 	size := 0
 	for m := range members {
@@ -67,7 +67,7 @@ func (it item) pieces() (pieces []item) {
 	for i, m := range it.members {
 		last[string(m.Name)] = i
 	}
-	distinct := func(yield func(collection.Member) bool) {
+	distinct := func(yield func(command.Member) bool) {
 		for i, m := range it.members {
 			if last[string(m.Name)] == i && !yield(m) {
 				return
@@ -99,7 +99,7 @@ func (it *item) appendOps(ops []shard.Op) []shard.Op {
 	if !it.continues {
 		ops = append(ops, shard.Op{Kind: shard.OpDelete, Key: it.Key})
 	}
-	if ops = append(ops, collection.AddOp(it.Key, it.Type, it.members)); it.ExpiresAt == 0 {
+	if ops = append(ops, command.AddOp(it.Key, it.Type, it.members)); it.ExpiresAt == 0 {
 		return ops
 	}
 	last.Kind = shard.OpExpire

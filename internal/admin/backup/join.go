@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -28,7 +28,7 @@ func (j *joiner) close() { j.spool.close() }
 
 func (j *joiner) addElement(row shard.Row) error {
 	key := shard.ElementKey(row.Key)
-	if _, isMember := collection.MemberOf(key.Name(), row.Value); !isMember {
+	if _, isMember := command.MemberOf(key.Name(), row.Value); !isMember {
 		return nil
 	}
 	if !bytes.Equal(key.Owner(), j.owner) || len(j.pending) >= extentBytes {
@@ -95,23 +95,23 @@ func (j *joiner) join(row shard.Row) error {
 	case row.Type == shard.TypeString:
 		return j.emit(item{Row: row})
 	case !row.Type.IsLarge():
-		return item{Row: row}.split(collection.Members(row), j.emit)
+		return item{Row: row}.split(command.Members(row), j.emit)
 	}
 	count, failure := 0, j.setAside()
-	members := func(yield func(collection.Member) bool) {
+	members := func(yield func(command.Member) bool) {
 		for _, at := range j.elements[string(row.Key)] {
 			data, err := j.spool.read(at)
 			failure = cmp.Or(failure, err)
 			for r := (fields{rest: data}); failure == nil && len(r.rest) > 0; count++ {
-				if m, _ := collection.MemberOf(r.bytes(), r.bytes()); !yield(m) {
+				if m, _ := command.MemberOf(r.bytes(), r.bytes()); !yield(m) {
 					return
 				}
 			}
 		}
 	}
 	err := item{Row: row}.split(members, j.emit)
-	if err = cmp.Or(err, failure); err == nil && count != collection.Size(row) {
-		return fmt.Errorf("the collection %.100q has %d members, and its head counts %d", row.Key, count, collection.Size(row))
+	if err = cmp.Or(err, failure); err == nil && count != command.Size(row) {
+		return fmt.Errorf("the collection %.100q has %d members, and its head counts %d", row.Key, count, command.Size(row))
 	}
 	return err
 }

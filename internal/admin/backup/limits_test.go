@@ -13,7 +13,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/admin/depot"
 	"github.com/cascade-kv/cascade/internal/net/route"
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -23,7 +23,7 @@ func TestAnImportReplacesMoreThanOneWriteCanLookUp(t *testing.T) {
 	for i := range shard.MaxLookupBytes/shard.MaxValueBytes + 1 {
 		key := fmt.Append(nil, "large", i)
 		must(t, c.write(t.Context(), shard.Op{Kind: shard.OpPut, Key: key, Value: make([]byte, shard.MaxValueBytes)}))
-		sets = append(sets, item{Row: shard.Row{Key: key, Type: shard.TypeSet}, members: []collection.Member{{Name: key}}})
+		sets = append(sets, item{Row: shard.Row{Key: key, Type: shard.TypeSet}, members: []command.Member{{Name: key}}})
 	}
 	must(t, c.writeItems(t.Context(), sets, nil))
 	var lines strings.Builder
@@ -57,7 +57,7 @@ func TestCollectionsAreRefusedInTimeBelowTheirLevel(t *testing.T) {
 func TestNoDonorWaitsWhileALargeCollectionIsWrittenOut(t *testing.T) {
 	c, large := oneShard(t), item{Row: shard.Row{Key: []byte("large"), Type: shard.TypeSet}}
 	for i := range 3 * maxPieceMembers {
-		large.members = append(large.members, collection.Member{Name: fmt.Append(nil, i)})
+		large.members = append(large.members, command.Member{Name: fmt.Append(nil, i)})
 	}
 	must(t, c.writeItems(t.Context(), []item{large}, nil))
 	version := put(t, c, "later")

@@ -10,7 +10,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -80,7 +80,7 @@ func (r *record) parseMembers(it *item) error {
 	case len(r.Members) == 0 || r.Value != nil || r.ValueBase64 != nil:
 		return errors.New(`a collection needs "members" that are not empty, and has no "value"`)
 	}
-	it.Type, it.continues, it.members = shard.Type(kind), r.Continues, make([]collection.Member, len(r.Members))
+	it.Type, it.continues, it.members = shard.Type(kind), r.Continues, make([]command.Member, len(r.Members))
 	names := make(map[string]bool, len(r.Members))
 	for i, given := range r.Members {
 		m, err := given.parse(it.Type)
@@ -95,7 +95,7 @@ func (r *record) parseMembers(it *item) error {
 	return nil
 }
 
-func (r memberRecord) parse(kind shard.Type) (m collection.Member, err error) {
+func (r memberRecord) parse(kind shard.Type) (m command.Member, err error) {
 	switch m.Name, err = parseField("name", r.Name, r.NameBase64, shard.MaxKeyBytes); {
 	case err != nil:
 	case (r.Score != nil) != (kind == shard.TypeSortedSet):

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -63,11 +63,11 @@ func sameContents(present, wanted item) bool {
 	if present.Type != wanted.Type || present.ExpiresAt != wanted.ExpiresAt || len(present.members) != len(wanted.members) {
 		return false
 	}
-	byName := func(a, b collection.Member) int { return bytes.Compare(a.Name, b.Name) }
+	byName := func(a, b command.Member) int { return bytes.Compare(a.Name, b.Name) }
 	inOrder := slices.Clone(wanted.members) // A small collection is put back in its own order.
 	slices.SortFunc(inOrder, byName)
 	slices.SortFunc(present.members, byName)
-	return bytes.Equal(present.Value, wanted.Value) && slices.EqualFunc(present.members, inOrder, func(a, b collection.Member) bool {
+	return bytes.Equal(present.Value, wanted.Value) && slices.EqualFunc(present.members, inOrder, func(a, b command.Member) bool {
 		return byName(a, b) == 0 && bytes.Equal(a.Value, b.Value) && a.Score == b.Score
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/net/route"
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -70,7 +70,7 @@ func TestALaterPieceDoesNotMakeADeletedKeyAnew(t *testing.T) {
 	c := oneShard(t)
 	w, key := tagWriter{cluster: c, tag: []byte("u"), written: map[string]bool{}}, []byte("{u}crowd")
 	add := func(member string, continues bool) error {
-		piece := item{Row: shard.Row{Key: key, Type: shard.TypeSet}, members: []collection.Member{{Name: []byte(member)}}, continues: continues}
+		piece := item{Row: shard.Row{Key: key, Type: shard.TypeSet}, members: []command.Member{{Name: []byte(member)}}, continues: continues}
 		return w.write(t.Context(), []tagStep{{ops: piece.appendOps(nil), continues: continues}})
 	}
 	must(t, add("first", false))
@@ -85,7 +85,7 @@ func TestATagOfManySmallMembersIsPutBackInOneWrite(t *testing.T) {
 	c, dir := oneShard(t), t.TempDir()
 	inbox := item{Row: shard.Row{Key: []byte("{u}:inbox"), Type: shard.TypeSortedSet}}
 	for i := range 25_000 {
-		inbox.members = append(inbox.members, collection.Member{Name: fmt.Appendf(nil, "m%07d", i), Score: float64(i)})
+		inbox.members = append(inbox.members, command.Member{Name: fmt.Appendf(nil, "m%07d", i), Score: float64(i)})
 	}
 	must(t, c.writeItems(t.Context(), []item{inbox}, nil))
 	put(t, c, "{u}:count")
@@ -107,7 +107,7 @@ func TestATagThatFitsNoWriteIsPutBackInSmallOnes(t *testing.T) {
 	c, dir := oneShard(t), t.TempDir()
 	inbox := item{Row: shard.Row{Key: []byte("{u}:inbox"), Type: shard.TypeSortedSet}}
 	for i := range members {
-		inbox.members = append(inbox.members, collection.Member{Name: fmt.Appendf(nil, "message%07d", i), Score: float64(i)})
+		inbox.members = append(inbox.members, command.Member{Name: fmt.Appendf(nil, "message%07d", i), Score: float64(i)})
 	}
 	must(t, c.writeItems(t.Context(), []item{inbox}, nil))
 	_, err := c.Backup(t.Context(), depot.Folder(dir), false)

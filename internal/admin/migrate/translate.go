@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -47,7 +47,7 @@ func translate(name string, words [][]byte) (ops []shard.Op) {
 			return amend(shard.Op{Kind: shard.OpIncrement, Key: key, Number: by})
 		}
 	default:
-		if call, bad := collection.Parse(words); bad == nil && slices.Contains(repeatable, name) && len(words) <= shard.MaxBatchKeys {
+		if call, bad := command.Parse(words); bad == nil && slices.Contains(repeatable, name) && len(words) <= shard.MaxBatchKeys {
 			return amend(call.Op(shard.RESP2))
 		}
 	}
@@ -58,7 +58,7 @@ func firstInteger(words [][]byte) (int64, bool) {
 	if len(words) == 0 {
 		return 0, false
 	}
-	return collection.ParseInteger(words[0])
+	return command.ParseInteger(words[0])
 }
 
 // amend is for an op that builds on what its key holds. The key may have expired here before the op, though

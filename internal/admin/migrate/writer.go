@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cascade-kv/cascade/internal/admin/rdb"
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -184,7 +184,7 @@ func (l *loader) store(ctx context.Context, key *rdb.Key) (err error) {
 // storeMembers sets the expiry last, or the first members could expire and the others stay for good.
 func (l *loader) storeMembers(ctx context.Context, key *rdb.Key) (unfit string, _ error) {
 	l.add(deletion(key.Name))
-	var members []collection.Member
+	var members []command.Member
 	size := 0
 	for m := range key.Members {
 		if unfit = cmp.Or(tooLarge("a member's name", m.Name, shard.MaxKeyBytes), tooLarge("a field's value", m.Value, shard.MaxValueBytes)); unfit != "" {
@@ -192,7 +192,7 @@ func (l *loader) storeMembers(ctx context.Context, key *rdb.Key) (unfit string, 
 		}
 		own := len(key.Name) + len(m.Name) + len(m.Value) // The log repeats the key for each.
 		if size += own; len(members) == shard.MaxBatchKeys || size > batchBytes && len(members) > 0 {
-			if err := l.write(ctx, collection.AddOp(key.Name, key.Type, members)); err != nil {
+			if err := l.write(ctx, command.AddOp(key.Name, key.Type, members)); err != nil {
 				return "", err
 			}
 			members, size = members[:0], own
@@ -200,7 +200,7 @@ func (l *loader) storeMembers(ctx context.Context, key *rdb.Key) (unfit string, 
 		members = append(members, m)
 	}
 	if len(members) > 0 {
-		l.add(collection.AddOp(key.Name, key.Type, members))
+		l.add(command.AddOp(key.Name, key.Type, members))
 	}
 	return "", l.write(ctx, expiring(shard.Op{Kind: shard.OpExpire, Key: key.Name}, key.ExpiresAt))
 }

@@ -14,7 +14,7 @@ import (
 	"iter"
 	"strconv"
 
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -31,7 +31,7 @@ type Key struct {
 	Type    shard.Type
 	Value   []byte
 	// Members yields those of a collection. It works once, during the visit.
-	Members iter.Seq[collection.Member]
+	Members iter.Seq[command.Member]
 }
 
 // Visitor takes a key. If the input turns out to be damaged within a collection, that has had only its first members.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -67,10 +67,10 @@ func (r *reader) visit(e encoding, key *Key, visit Visitor) error {
 	layout, unread := layouts[e]
 	switch {
 	case unread:
-		key.Type, key.Members = layout.holds, func(yield func(collection.Member) bool) {
+		key.Type, key.Members = layout.holds, func(yield func(command.Member) bool) {
 			unread = false
 			wanted := true
-			r.members(e, func(m collection.Member) { wanted = wanted && r.err == nil && yield(m) })
+			r.members(e, func(m command.Member) { wanted = wanted && r.err == nil && yield(m) })
 		}
 	case e == plainString:
 		key.Value = r.string()
@@ -86,7 +86,7 @@ func (r *reader) visit(e encoding, key *Key, visit Visitor) error {
 	}
 	err := visit(key)
 	if unread && err == nil {
-		r.members(e, func(collection.Member) {})
+		r.members(e, func(command.Member) {})
 	}
 	return cmp.Or(r.err, err)
 }
@@ -95,7 +95,7 @@ func (r *reader) visit(e encoding, key *Key, visit Visitor) error {
 func (r *reader) packedHashWithDeadlines(key *Key) {
 	const wordsOfAField, noDeadline = 3, "0"
 	r.skip(timeBytes)
-	var members []collection.Member
+	var members []command.Member
 	for field := range slices.Chunk(r.unpack(listpack), wordsOfAField) {
 		if len(field) < wordsOfAField {
 			r.fail(ErrDamaged)
@@ -104,19 +104,19 @@ func (r *reader) packedHashWithDeadlines(key *Key) {
 			key.Foreign = expiringHash
 			return
 		}
-		members = append(members, collection.Member{Name: field[0], Value: field[1]})
+		members = append(members, command.Member{Name: field[0], Value: field[1]})
 	}
 	key.Type, key.Members = shard.TypeHash, slices.Values(members)
 }
 
-func (r *reader) members(e encoding, take func(collection.Member)) {
+func (r *reader) members(e encoding, take func(command.Member)) {
 	layout := layouts[e]
 	if layout.packed != nil {
 		r.packedMembers(layout, take)
 		return
 	}
 	r.repeat(func() {
-		m := collection.Member{Name: r.string()}
+		m := command.Member{Name: r.string()}
 		switch e {
 		case plainHash:
 			m.Value = r.string()
@@ -129,9 +129,9 @@ func (r *reader) members(e encoding, take func(collection.Member)) {
 	})
 }
 
-func (r *reader) packedMembers(l layout, take func(collection.Member)) {
+func (r *reader) packedMembers(l layout, take func(command.Member)) {
 	for words := r.unpack(l.packed); len(words) > 0; words = words[1:] {
-		m := collection.Member{Name: words[0]}
+		m := command.Member{Name: words[0]}
 		switch {
 		case l.holds == shard.TypeSet:
 		case len(words) == 1:

@@ -1,7 +1,7 @@
 package meter
 
 import (
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -17,7 +17,7 @@ const (
 
 var commandSigns = func() map[string]sign {
 	signs := map[string]sign{}
-	for _, c := range collection.Commands {
+	for _, c := range command.Commands {
 		if signs[c.Name] = never; c.Writes {
 			signs[c.Name] = always
 		}

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -27,7 +27,7 @@ func beginStory(t *testing.T, settings string) *story {
 }
 
 func commandOp(format string, args ...any) shard.Op {
-	call, _ := collection.Parse(bytes.Fields(fmt.Appendf(nil, format, args...)))
+	call, _ := command.Parse(bytes.Fields(fmt.Appendf(nil, format, args...)))
 	return call.Op(shard.RESP2)
 }
 

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -83,9 +83,9 @@ func (im *image) modelled() rows {
 		if head.Type == shard.TypeString {
 			continue
 		}
-		members, n := slices.Collect(collection.Members(head)), numbers{}
+		members, n := slices.Collect(command.Members(head)), numbers{}
 		for name, value := range im.elements[key] {
-			if member, ok := collection.MemberOf([]byte(name), value); ok && head.Type.IsLarge() {
+			if member, ok := command.MemberOf([]byte(name), value); ok && head.Type.IsLarge() {
 				members = append(members, member)
 			}
 		}
@@ -93,7 +93,7 @@ func (im *image) modelled() rows {
 			value, _ := strconv.ParseInt(string(m.Value), 10, 64)
 			n[string(m.Name)] = value + int64(m.Score)
 		}
-		if size := collection.Size(head); size != len(n) {
+		if size := command.Size(head); size != len(n) {
 			n["a head that counts"] = int64(size)
 		}
 		all[key] = n.row(head.Type, head.Version, head.ExpiresAt)
@@ -108,7 +108,7 @@ func (k *client) randomCommand(tag []byte) shard.Op {
 		"zadd K N M", "zadd K N M", "zadd K N M", "zadd K N M", "zremrangebyrank K 0 -3", "zpopmax K")
 	key := fmt.Sprintf("{%s}%s", tag, pick(k.rng, form[:1], form[:1], form[:1], form[:1], "0"))
 	text := strings.NewReplacer("K", key, "M", member, "N", strconv.Itoa(k.rng.IntN(9))).Replace(form)
-	call, _ := collection.Parse(bytes.Fields([]byte(text)))
+	call, _ := command.Parse(bytes.Fields([]byte(text)))
 	return call.Op(shard.RESP2)
 }
 

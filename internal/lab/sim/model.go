@@ -9,7 +9,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// model runs ops on plain rows, without package mutate. It knows no wall clock, so
+// model runs ops on plain rows, without package command. It knows no wall clock, so
 // it marks an expiring row with 1.
 func model(before rows, ops []shard.Op, position shard.Position) (rows, shard.Outcome) {
 	after := make(rows)

@@ -3,7 +3,7 @@ package syncset
 import (
 	"slices"
 
-	"github.com/cascade-kv/cascade/internal/protocol/mutate"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -13,17 +13,17 @@ func (p *primary) lacksLevel(w *shard.Write) bool {
 	return level < shard.NewestLevel && slices.ContainsFunc(w.Ops, func(op shard.Op) bool { return op.Needs() > level })
 }
 
-// Element implements mutate.Log.
+// Element implements command.Log.
 func (p *primary) Element(key, name []byte) ([]byte, bool) {
 	return p.unapplied().Element(appliedElements{p}, key, name)
 }
 
-// Walk implements mutate.Log.
+// Walk implements command.Log.
 func (p *primary) Walk(key []byte, w shard.Walk, visit func(name, value []byte) bool) {
 	p.unapplied().Walk(appliedElements{p}, key, w, visit)
 }
 
-func (p *primary) unapplied() *mutate.Patch {
+func (p *primary) unapplied() *command.Patch {
 	applied := p.copy.Applied()
 	return p.overlay.Elements(applied, p.copy.After(applied))
 }

@@ -3,7 +3,7 @@ package syncset
 import (
 	"slices"
 
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -47,7 +47,7 @@ func (p *primary) expire(due []shard.Row) {
 	for some := range slices.Chunk(due, shard.MaxBatchKeys) {
 		deletes := make([]shard.Effect, 0, len(some))
 		for _, row := range some {
-			collection.Delete(row.Key, row.Type.IsLarge(), func(e shard.Effect) { deletes = append(deletes, e) })
+			command.Delete(row.Key, row.Type.IsLarge(), func(e shard.Effect) { deletes = append(deletes, e) })
 		}
 		p.append(shard.Draft{Effects: deletes})
 	}

@@ -3,7 +3,7 @@ package syncset
 import (
 	"slices"
 
-	"github.com/cascade-kv/cascade/internal/protocol/mutate"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -47,16 +47,16 @@ func (p *primary) hold(w *shard.Write, reply Reply) bool {
 }
 
 func (p *primary) followsHeld(op shard.Op) bool {
-	_, follows := mutate.ScopesOf(&op)
+	_, follows := command.ScopesOf(&op)
 	return p.heldScopes[follows[0]] > 0 || p.heldScopes[follows[1]] > 0
 }
 
 func (p *primary) countScopes(w *shard.Write, change int) {
 	if p.heldScopes == nil {
-		p.heldScopes = make(map[mutate.Scope]int)
+		p.heldScopes = make(map[command.Scope]int)
 	}
 	for _, op := range w.KeyByKey() {
-		touches, _ := mutate.ScopesOf(&op)
+		touches, _ := command.ScopesOf(&op)
 		for _, s := range touches {
 			if p.heldScopes[s] += change; p.heldScopes[s] == 0 {
 				delete(p.heldScopes, s)
@@ -71,7 +71,7 @@ func (p *primary) dependsOnTime(w *shard.Write) bool {
 	ops := w.KeyByKey()
 	for i := range ops {
 		op := &ops[i]
-		if mutate.NamesTime(op) || mutate.LooksUp(op) && (p.Row(op.Key).ExpiresAt != 0 || p.node.lookedUp-before > maxPeekedBytes) {
+		if command.NamesTime(op) || command.LooksUp(op) && (p.Row(op.Key).ExpiresAt != 0 || p.node.lookedUp-before > maxPeekedBytes) {
 			return true
 		}
 	}
@@ -114,7 +114,7 @@ func (p *primary) meetsDoubtfulKey(h *heldWrite) bool {
 	var req wire.Request
 	_, _ = req.Decode(h.encoded) // It is this file's own encoding.
 	return slices.ContainsFunc(req.Write.KeyByKey(), func(op shard.Op) bool {
-		if !mutate.LooksUp(&op) {
+		if !command.LooksUp(&op) {
 			return false
 		}
 		row := p.Row(op.Key)

@@ -3,7 +3,7 @@ package syncset
 import (
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -40,7 +40,7 @@ func (p *primary) chargeWork(w *shard.Write, effects []shard.Effect, before int)
 	n.lookedUp += n.scratch.VisitedBytes()
 	for i := range effects {
 		if logged += len(effects[i].Key) + len(effects[i].Value); effects[i].Kind.OfElements() {
-			n.lookedUp += collection.BytesPerVisit
+			n.lookedUp += command.BytesPerVisit
 		}
 	}
 	if work := n.lookedUp - before; work >= heavyWork {

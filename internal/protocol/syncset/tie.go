@@ -3,7 +3,7 @@ package syncset
 import (
 	"slices"
 
-	"github.com/cascade-kv/cascade/internal/protocol/mutate"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -56,7 +56,7 @@ func (p *primary) meetsDisputedKey(ops []shard.Op) bool {
 	before := p.node.lookedUp
 	for i := range ops {
 		op := &ops[i]
-		if !mutate.LooksUp(op) {
+		if !command.LooksUp(op) {
 			continue
 		}
 		if by, given := givenBy[string(op.Key)]; given && by != i || disputed(p.Row(op.Key)) || p.node.lookedUp-before > shard.MaxLookupBytes {

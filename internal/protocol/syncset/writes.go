@@ -3,7 +3,7 @@ package syncset
 import (
 	"slices"
 
-	"github.com/cascade-kv/cascade/internal/protocol/mutate"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -22,14 +22,14 @@ type Reply func(Result)
 
 // writes is a primary's state for W1 and W2.
 type writes struct {
-	waiters       []waiter             // In order of arrival.
-	held          []heldWrite          // Likewise.
-	heldScopes    map[mutate.Scope]int // How many of their ops each has.
+	waiters       []waiter              // In order of arrival.
+	held          []heldWrite           // Likewise.
+	heldScopes    map[command.Scope]int // How many of their ops each has.
 	bytes         int
 	reservedBytes int // For the receipts of entries that are not yet applied.
 	uncommitted   map[shard.RequestID]shard.Position
-	overlay       mutate.Overlay
-	deletions     *mutate.Term
+	overlay       command.Overlay
+	deletions     *command.Term
 	inheritedAt   shard.Instant
 	// No waiter is settled by this commit position and this proof.
 	checked struct {
@@ -202,7 +202,7 @@ func (p *primary) recall(w *shard.Write) waiter {
 		receipt = p.copy.After(position - 1)[0].Receipt()
 	}
 	if receipt.Position != 0 {
-		receipt.Outcome = mutate.Repeated(w.Ops, receipt.Outcome)
+		receipt.Outcome = command.Repeated(w.Ops, receipt.Outcome)
 	}
 	return waiter{position: receipt.Position, outcome: receipt.Outcome}
 }
@@ -239,12 +239,12 @@ func (p *primary) evaluate(w *shard.Write) waiter {
 	return waiter{position: e.Position, outcome: draft.Outcome, bytes: len(e.Bytes())}
 }
 
-// DeletedFrom implements mutate.Log.
+// DeletedFrom implements command.Log.
 func (p *primary) DeletedFrom(key []byte, from shard.Position) bool {
 	return p.deletions.DeletedFrom(key, from)
 }
 
-// Row implements mutate.Log.
+// Row implements command.Log.
 func (p *primary) Row(key []byte) shard.Row {
 	applied := p.copy.Applied()
 	if row, ok := p.overlay.Lookup(key, applied, p.copy.After(applied)); ok {

@@ -14,7 +14,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/placement"
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -134,7 +134,7 @@ func TestAGatewayPassesOnAQuerysProgressAndItsWithdrawal(t *testing.T) {
 		return req.Verb != wire.Withdraw
 	}))
 	req := request(wire.Get, troubled)
-	call, _ := collection.Parse([][]byte{[]byte("smembers"), req.Keys[0]})
+	call, _ := command.Parse([][]byte{[]byte("smembers"), req.Keys[0]})
 	req.Queries = []shard.Command{call.Append(nil, shard.RESP2)}
 	result := router.Do(route.WithAudience(t.Context(), func() bool { return false }), req, route.Plan{Timeout: time.Minute})
 	if !errors.Is(result.Err, context.Canceled) {

@@ -12,7 +12,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	commands "github.com/cascade-kv/cascade/internal/protocol/collection"
+	commands "github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/protocol/core"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"

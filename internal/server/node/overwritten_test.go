@@ -12,8 +12,8 @@ import (
 	"syscall"
 	"testing"
 
-	commands "github.com/cascade-kv/cascade/internal/protocol/collection"
-	"github.com/cascade-kv/cascade/internal/protocol/mutate"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
+	commands "github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -35,7 +35,7 @@ func TestAConflictingCopyIsSavedWholeOrStays(t *testing.T) {
 	var last shard.Point
 	var entries []shard.Entry
 	for i := range 3 {
-		effects, _ := mutate.Evaluate([]shard.Op{
+		effects, _ := command.Evaluate([]shard.Op{
 			{Kind: shard.OpPut, Key: fmt.Append(nil, i), Value: []byte("v")},
 			commands.AddOp(fmt.Append(nil, "small", i), shard.TypeSortedSet, []commands.Member{{Name: []byte("s"), Score: 1.5}}),
 			commands.AddOp(fmt.Append(nil, "large", i), shard.TypeHash, []commands.Member{{Name: []byte("l"), Value: make([]byte, 2000)}}),

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
-	commands "github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -14,7 +14,7 @@ import (
 
 // querier is the memory for answering a request's queries.
 type querier struct {
-	runner  commands.Runner
+	runner  command.Runner
 	view    state.View
 	replies [][]byte
 }
@@ -31,7 +31,7 @@ var errQueryTooLarge = wire.Refuse(wire.TooLarge, "the read would return more th
 var errQueryAbandoned = wire.Refuse(wire.Unavailable, "the read was given up before it had finished")
 
 // sparingBudget is for a query's first try, which has no place in bulk, and so runs on any number of connections at once.
-var sparingBudget = commands.Budget{Visits: 4096, Bytes: state.SparingBytes}
+var sparingBudget = command.Budget{Visits: 4096, Bytes: state.SparingBytes}
 
 // query is state.Get for a request with queries. It puts the refusal of one that is too large, or whose ctx ends, in out.
 func (r *reads) query(ctx context.Context, req *wire.Request, out *wire.Response, arena *state.Arena) ([]shard.Row, shard.Position, error) {
@@ -39,7 +39,7 @@ func (r *reads) query(ctx context.Context, req *wire.Request, out *wire.Response
 	defer queriers.Put(q)
 	budget := sparingBudget
 	if !arena.Sparing {
-		budget = commands.ReadBudget()
+		budget = command.ReadBudget()
 		budget.Abandoned = abandonment(ctx)
 	}
 	rows, position, err := r.node.state.Read(req.Shard, req.Keys, out.Rows[:0], arena, &q.view, func() { q.run(req, budget) })
@@ -74,7 +74,7 @@ func abandonment(ctx context.Context) func() bool {
 	}
 }
 
-func (q *querier) run(req *wire.Request, budget commands.Budget) {
+func (q *querier) run(req *wire.Request, budget command.Budget) {
 	q.runner.Begin(budget)
 	q.replies = q.replies[:0]
 	size := 0

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/link"
-	commands "github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
@@ -20,7 +20,7 @@ import (
 
 // emptyStore gathers the effects of a command that adds to nothing.
 type emptyStore struct {
-	commands.Source
+	command.Source
 	effects []shard.Effect
 }
 
@@ -35,13 +35,13 @@ func nodeWithSet(t *testing.T, key []byte) *node {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { store.Close() })
-	members, log := make([]commands.Member, 1000), new(emptyStore)
+	members, log := make([]command.Member, 1000), new(emptyStore)
 	for i := range members {
 		members[i].Name = fmt.Appendf(nil, "%0100d", i)
 	}
-	var runner commands.Runner
-	runner.Begin(commands.WriteBudget())
-	if _, bad := runner.Change(log, key, commands.AddOp(key, shard.TypeSet, members).Value); bad != nil {
+	var runner command.Runner
+	runner.Begin(command.WriteBudget())
+	if _, bad := runner.Change(log, key, command.AddOp(key, shard.TypeSet, members).Value); bad != nil {
 		t.Fatal(bad)
 	}
 	if err := store.Apply(0, []shard.Entry{shard.Draft{Effects: log.effects}.After(shard.Point{})}); err != nil {
@@ -59,7 +59,7 @@ func nodeWithSet(t *testing.T, key []byte) *node {
 func TestALongQueryHoldsUpNoOtherRead(t *testing.T) {
 	key := []byte("set")
 	n := nodeWithSet(t, key)
-	call, _ := commands.Parse([][]byte{[]byte("smembers"), key})
+	call, _ := command.Parse([][]byte{[]byte("smembers"), key})
 	for name, begin := range map[string]func(*client, *wire.Request){
 		"at once":      func(c *client, req *wire.Request) { _ = c.read(req, clock.Now()) },
 		"after a wait": func(c *client, req *wire.Request) { c.readLater(req, clock.Now(), false) },
@@ -105,8 +105,8 @@ func TestAWaitingQueryIsChargedForItsArguments(t *testing.T) {
 	}
 }
 
-func queryOf(command string) *wire.Request {
-	call, _ := commands.Parse(bytes.Fields([]byte(command)))
+func queryOf(line string) *wire.Request {
+	call, _ := command.Parse(bytes.Fields([]byte(line)))
 	sent := wire.Sent{Reading: clock.Now().Add(-time.Minute), Latest: clock.Now()}
 	return &wire.Request{Verb: wire.Get, MaxAge: shard.MaxAge, Sent: sent, Keys: call.Keys, Queries: []shard.Command{call.Append(nil, shard.RESP2)}}
 }

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cascade-kv/cascade/internal/protocol/mutate"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
@@ -78,14 +78,14 @@ func (n *node) try(id shard.ID, ops []shard.Op, arena *state.Arena, visits int) 
 	log := viewLog{state.View{Fetches: true}}
 	_, _, err = n.state.Read(id, keys, nil, arena, &log.View, func() {
 		if slices.ContainsFunc(keys, func(key []byte) bool { return log.Row(key).Type.IsLarge() }) {
-			_, outcome := (&mutate.Scratch{Visits: visits}).Evaluate(ops, &log, 1, walltime.Span{})
+			_, outcome := (&command.Scratch{Visits: visits}).Evaluate(ops, &log, 1, walltime.Span{})
 			tooLarge = outcome.Failure == shard.EffectsTooLarge
 		}
 	})
 	return tooLarge, err
 }
 
-// viewLog is a mutate.Log that has no past.
+// viewLog is a command.Log that has no past.
 type viewLog struct{ state.View }
 
 func (*viewLog) DeletedFrom([]byte, shard.Position) bool { return false }

@@ -110,7 +110,7 @@ func (c *conn) reviewLogin() {
 }
 
 // refuseAccess answers a command that the token does not allow. One that would have ended a transaction still does, or AUTH could never follow.
-func (c *conn) refuseAccess(cmd *command) {
+func (c *conn) refuseAccess(cmd *handler) {
 	if c.reject(cmd.name, c.denial(cmd.name)); c.queuing && (cmd.name == "exec" || cmd.name == "discard") {
 		c.endMulti()
 	}

@@ -5,7 +5,7 @@ import (
 	"context"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -76,7 +76,7 @@ func parseTag(word []byte) ([]byte, *wire.Refusal) {
 
 // members writes what a change did to a collection: its type and size, whether all of its
 // members follow, those that were stored, and those that were removed.
-func (o *output) members(change *collection.Change) {
+func (o *output) members(change *command.Change) {
 	o.array(5)
 	o.text(change.Type.String())
 	o.integer(int64(change.Size))
@@ -88,7 +88,7 @@ func (o *output) members(change *collection.Change) {
 	o.array(2 * len(change.Members))
 	for _, m := range change.Members {
 		if o.bulk(m.Name); change.Type == shard.TypeSortedSet {
-			m.Value = collection.AppendScore(nil, m.Score)
+			m.Value = command.AppendScore(nil, m.Score)
 		}
 		o.bulk(m.Value)
 	}
@@ -101,7 +101,7 @@ func (o *output) members(change *collection.Change) {
 func replyChanges(o *output, r *result, tag []byte) {
 	changes, count := output{protocol: o.protocol}, 0
 	for _, entry := range r.entries {
-		for effect := range collection.Changes(entry) {
+		for effect := range command.Changes(entry) {
 			if !effect.Under(tag) {
 				continue
 			}

@@ -45,16 +45,16 @@ func kindOf(c shard.Channel) channelKind {
 
 var errPatterns = invalid("Cascade has no pattern subscriptions, since one would read every shard's messages; SUBSCRIBE to each channel by name")
 
-func channelCommands() []command {
-	table := []command{
+func channelCommands() []handler {
+	table := []handler{
 		{name: "psubscribe", arity: -2, needs: auth.ReadOnly, inMulti: forbidden, run: func(c *conn, _ args) { c.out.refusal(errPatterns) }},
 		{name: "punsubscribe", arity: -1, needs: auth.ReadOnly, inMulti: forbidden, run: (*conn).unsubscribePatterns},
 	}
 	for kind, keys := range map[channelKind]keySpan{plainChannels: {}, shardedChannels: allKeys} {
 		table = append(table,
-			command{name: string(kind) + "publish", arity: 3, needs: auth.ReadWrite, keys: oneKey, plan: kind.planPublish},
-			command{name: string(kind) + "subscribe", arity: -2, needs: auth.ReadOnly, keys: keys, inMulti: forbidden, run: kind.subscribe},
-			command{name: string(kind) + "unsubscribe", arity: -1, needs: auth.ReadOnly, keys: keys, inMulti: forbidden, run: kind.unsubscribe},
+			handler{name: string(kind) + "publish", arity: 3, needs: auth.ReadWrite, keys: oneKey, plan: kind.planPublish},
+			handler{name: string(kind) + "subscribe", arity: -2, needs: auth.ReadOnly, keys: keys, inMulti: forbidden, run: kind.subscribe},
+			handler{name: string(kind) + "unsubscribe", arity: -1, needs: auth.ReadOnly, keys: keys, inMulti: forbidden, run: kind.unsubscribe},
 		)
 	}
 	for i := range table {
@@ -182,7 +182,7 @@ func (c *conn) onlyListens() bool {
 	return s != nil && c.out.protocol == resp2 && s.counts[plainChannels]+s.counts[shardedChannels] > 0
 }
 
-func (c *command) suitsListeners() bool {
+func (c *handler) suitsListeners() bool {
 	return namesChannels(c.name) || c.name == "ping" || c.name == "quit" || c.name == "reset"
 }
 

@@ -5,27 +5,27 @@ import (
 	"strings"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // A command on hashes, sets or sorted sets runs where the data is, and its reply comes back ready to
-// send. So this file only finds its keys. See package collection.
+// send. So this file only finds its keys. See package command.
 
 var keySpans = [...]keySpan{
-	collection.OneKey: oneKey, collection.TwoKeys: {1, 2, 1}, collection.OnlyKeys: allKeys,
-	collection.CountedKeys: {2, 2, 1}, collection.OneAndCountedKeys: oneKey,
+	command.OneKey: oneKey, command.TwoKeys: {1, 2, 1}, command.OnlyKeys: allKeys,
+	command.CountedKeys: {2, 2, 1}, command.OneAndCountedKeys: oneKey,
 }
 
-func collectionCommands() []command {
-	table := []command{
+func collectionCommands() []handler {
+	table := []handler{
 		{name: "cs.read", arity: -4, needs: auth.ReadOnly, keys: oneKey, inMulti: forbidden, start: (*conn).csCall},
 		{name: "cs.write", arity: -4, needs: auth.ReadWrite, keys: oneKey, inMulti: forbidden, start: (*conn).csCall},
 	}
-	for i := range collection.Commands {
-		own := &collection.Commands[i]
-		cmd := command{name: own.Name, arity: own.Arity, needs: auth.ReadOnly, keys: keySpans[own.Keys], collection: own}
+	for i := range command.Commands {
+		own := &command.Commands[i]
+		cmd := handler{name: own.Name, arity: own.Arity, needs: auth.ReadOnly, keys: keySpans[own.Keys], collection: own}
 		if cmd.start = func(c *conn, a args) { c.startCall(own, a) }; own.Writes {
 			cmd.needs = auth.ReadWrite
 		}
@@ -34,14 +34,14 @@ func collectionCommands() []command {
 	return table
 }
 
-func (c *conn) startCall(cmd *collection.Command, a args) {
+func (c *conn) startCall(cmd *command.Command, a args) {
 	if cmd.Writes || !c.view.readOnly || !c.answerQuery(cmd, a) {
 		c.startStep(c.planCall(cmd), a)
 	}
 }
 
 // answerQuery is the hot path of a quick read of one key, and allocates nothing. It reports whether it has answered.
-func (c *conn) answerQuery(cmd *collection.Command, a args) bool {
+func (c *conn) answerQuery(cmd *command.Command, a args) bool {
 	call, bad := cmd.Split(a[1:])
 	if bad != nil || len(call.Keys) > 1 || len(call.Keys[0]) > shard.MaxKeyBytes || c.flow != nil || !c.server.hasCollections() {
 		return false
@@ -63,11 +63,11 @@ func (s *Server) hasCollections() bool {
 	return s.collections.Load()
 }
 
-func (c *conn) planCall(cmd *collection.Command) planner {
+func (c *conn) planCall(cmd *command.Command) planner {
 	return func(a args) (step, *wire.Refusal) { return c.stepOf(cmd.Split(a[1:])) }
 }
 
-func (c *conn) stepOf(call collection.Call, bad *wire.Refusal) (step, *wire.Refusal) {
+func (c *conn) stepOf(call command.Call, bad *wire.Refusal) (step, *wire.Refusal) {
 	switch {
 	case bad != nil:
 		return step{}, bad
@@ -135,7 +135,7 @@ func (c *conn) csCall(a args) {
 		c.fail(invalid("syntax error: %s takes a key, any options, DO, and a command on that key", a[0]))
 		return
 	}
-	call, bad := collection.Parse(a[end+1:])
+	call, bad := command.Parse(a[end+1:])
 	s, bad := c.stepOf(call, bad)
 	reply := func(o *output, r *result) {
 		inner := output{protocol: o.protocol}

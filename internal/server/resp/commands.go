@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -27,8 +27,8 @@ var (
 	keyPairs = keySpan{1, -1, 2}
 )
 
-// command is one row of the command table.
-type command struct {
+// handler is one row of the command table.
+type handler struct {
 	name    string
 	arity   int // Words, the name included. Negative means "at least".
 	needs   auth.Access
@@ -39,7 +39,7 @@ type command struct {
 	forms map[string]keySpan
 
 	// collection is set for a command on hashes, sets or sorted sets. MULTI plans it by that.
-	collection *collection.Command
+	collection *command.Command
 
 	// The first of these that is set runs the command. MULTI uses plan or run.
 	start func(*conn, args) // Answers in its turn by itself, perhaps through the window.
@@ -47,14 +47,14 @@ type command struct {
 	run   func(*conn, args) // Runs once all earlier commands are answered.
 }
 
-func (c *command) takes(words int) bool { return words == c.arity || c.arity < 0 && words >= -c.arity }
+func (c *handler) takes(words int) bool { return words == c.arity || c.arity < 0 && words >= -c.arity }
 
 // commands is filled by init, because COMMAND refers back to it.
-var commands = map[string]*command{}
+var commands = map[string]*handler{}
 
 const maxCommandName = 16
 
-func lookUp(name []byte) *command {
+func lookUp(name []byte) *handler {
 	var store [maxCommandName]byte
 	if len(name) > len(store) {
 		return nil
@@ -68,17 +68,17 @@ func init() {
 	}
 }
 
-func plainCommands() []command {
-	read := func(name string, arity int, keys keySpan, reply func(*output, *result)) command {
-		return command{name: name, arity: arity, needs: auth.ReadOnly, keys: keys, plan: reading(reply)}
+func plainCommands() []handler {
+	read := func(name string, arity int, keys keySpan, reply func(*output, *result)) handler {
+		return handler{name: name, arity: arity, needs: auth.ReadOnly, keys: keys, plan: reading(reply)}
 	}
-	look := func(name string, arity int, keys keySpan, reply func(*output, *result)) command {
-		return command{name: name, arity: arity, needs: auth.ReadOnly, keys: keys, plan: looking(reply)}
+	look := func(name string, arity int, keys keySpan, reply func(*output, *result)) handler {
+		return handler{name: name, arity: arity, needs: auth.ReadOnly, keys: keys, plan: looking(reply)}
 	}
-	write := func(name string, arity int, keys keySpan, plan planner) command {
-		return command{name: name, arity: arity, needs: auth.ReadWrite, keys: keys, plan: plan}
+	write := func(name string, arity int, keys keySpan, plan planner) handler {
+		return handler{name: name, arity: arity, needs: auth.ReadWrite, keys: keys, plan: plan}
 	}
-	return []command{
+	return []handler{
 		read("get", 2, oneKey, replyValue), // After READONLY, see holdGet.
 		read("mget", -2, allKeys, replyValues),
 		look("exists", -2, allKeys, replyCount),
@@ -110,8 +110,8 @@ func plainCommands() []command {
 	}
 }
 
-func positionCommands() []command {
-	table := []command{
+func positionCommands() []handler {
+	table := []handler{
 		{name: "cs.get", arity: -2, needs: auth.ReadOnly, keys: oneKey, start: (*conn).csGet},
 		{name: "cs.mget", arity: -3, needs: auth.ReadOnly, keys: keySpan{2, 2, 1}, start: (*conn).csMGet},
 		{name: "cs.scan", arity: -2, needs: auth.ReadOnly, keys: oneKey, start: (*conn).csScan},
@@ -135,8 +135,8 @@ func positionCommands() []command {
 	return table
 }
 
-func connectionCommands() []command {
-	return []command{
+func connectionCommands() []handler {
+	return []handler{
 		{name: "hello", arity: -1, inMulti: forbidden, run: (*conn).hello},
 		{name: "auth", arity: -2, inMulti: forbidden, run: (*conn).auth},
 		{name: "quit", arity: -1, inMulti: runsAtOnce, run: (*conn).quit},
@@ -189,7 +189,7 @@ func (c *conn) command(a args) {
 	}
 }
 
-func (c *command) describe(o *output, withForms bool) {
+func (c *handler) describe(o *output, withForms bool) {
 	if c == nil {
 		o.null('$')
 		return
@@ -212,7 +212,7 @@ func (c *command) describe(o *output, withForms bool) {
 	o.array(2 * len(forms))
 	for _, word := range forms {
 		for _, spelling := range []string{word, "b'" + word + "'"} { // redis-py looks up a word of bytes as Python prints it.
-			(&command{name: c.name + "|" + spelling, arity: c.arity, needs: c.needs, keys: c.forms[word]}).describe(o, false)
+			(&handler{name: c.name + "|" + spelling, arity: c.arity, needs: c.needs, keys: c.forms[word]}).describe(o, false)
 		}
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
-	"github.com/cascade-kv/cascade/internal/protocol/mutate"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -81,7 +81,7 @@ func applyToRows(effect shard.Effect, at shard.Position, keys [][]byte, rows []s
 	for i, key := range keys {
 		switch {
 		case effect.Kind == shard.Put && bytes.Equal(effect.Key, key):
-			rows[i] = mutate.RowAfter(effect, at)
+			rows[i] = command.RowAfter(effect, at)
 			rows[i].Key, rows[i].Value = key, bytes.Clone(effect.Value) // Or it would keep its page alive.
 		case effect.Kind == shard.Delete && bytes.Equal(effect.Key, key),
 			effect.Kind == shard.DeleteTag && bytes.Equal(effect.Key, shard.Tag(key)):

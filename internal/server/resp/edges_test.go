@@ -22,7 +22,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// edgeForms has the arguments of each command that is not on collections: package mutate draws those.
+// edgeForms has the arguments of each command that is not on collections: package command draws those.
 // A word in capitals is drawn from edgeWords, the words between brackets are repeated, and a bar parts two forms.
 var edgeForms = map[string]string{
 	"quit reset readonly readwrite role asking multi exec discard unwatch dbsize cs.homes": "",

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
-	"github.com/cascade-kv/cascade/internal/protocol/mutate"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -141,7 +141,7 @@ func (f *fakeCluster) commit(req *wire.Request) (all wire.Response) {
 
 func (f *fakeCluster) commitOne(req *wire.Request) wire.Response {
 	if receipt, repeated := f.receipts[req.Write.ID]; repeated {
-		return wire.Response{Position: receipt.Position, Outcome: mutate.Repeated(req.Write.Ops, receipt.Outcome)}
+		return wire.Response{Position: receipt.Position, Outcome: command.Repeated(req.Write.Ops, receipt.Outcome)}
 	}
 	log := &f.logs[req.Shard]
 	last := shard.Point{Position: shard.Position(len(*log))}
@@ -156,7 +156,7 @@ func (f *fakeCluster) commitOne(req *wire.Request) wire.Response {
 		return wire.Response{Position: last.Position, Outcome: shard.AnswerWith(found).Pack()}
 	}
 	lookup := func(key []byte) shard.Row { return f.rows[string(key)] }
-	effects, outcome := mutate.Evaluate(req.Write.Ops, lookup, last.Position+1, clock.Wall())
+	effects, outcome := command.Evaluate(req.Write.Ops, lookup, last.Position+1, clock.Wall())
 	if outcome.Failure != shard.NoFailure && !req.Write.Repeat {
 		return wire.Response{Position: last.Position, Outcome: outcome.Pack()}
 	}
@@ -165,7 +165,7 @@ func (f *fakeCluster) commitOne(req *wire.Request) wire.Response {
 	for effect := range entry.Effects() {
 		switch effect.Kind {
 		case shard.Put:
-			f.rows[string(effect.Key)] = mutate.RowAfter(effect, entry.Position)
+			f.rows[string(effect.Key)] = command.RowAfter(effect, entry.Position)
 		case shard.Delete:
 			delete(f.rows, string(effect.Key))
 		case shard.DeleteTag:

@@ -15,7 +15,7 @@ var (
 )
 
 // resolve returns the command that some words stand for, which may be nil, and that command's own words.
-func resolve(a args) (*command, args, *wire.Refusal) {
+func resolve(a args) (*handler, args, *wire.Refusal) {
 	switch cmd := lookUp(a[0]); {
 	case cmd == nil || !cmd.takes(len(a)):
 		return cmd, a, nil
@@ -26,7 +26,7 @@ func resolve(a args) (*command, args, *wire.Refusal) {
 	}
 }
 
-func unwrap(fcall *command, a args) (*command, args, *wire.Refusal) {
+func unwrap(fcall *handler, a args) (*handler, args, *wire.Refusal) {
 	cmd := lookUp(a[1])
 	if cmd == nil || !cmd.isOwn() || string(a[2]) != "1" {
 		return fcall, a, errFcall
@@ -39,10 +39,10 @@ func unwrap(fcall *command, a args) (*command, args, *wire.Refusal) {
 }
 
 // isOwn reports that Redis has no such command.
-func (c *command) isOwn() bool { return strings.HasPrefix(c.name, "cs.") }
+func (c *handler) isOwn() bool { return strings.HasPrefix(c.name, "cs.") }
 
 // firstKey returns the place of a command's first key, or zero.
-func (c *command) firstKey(a args) int {
+func (c *handler) firstKey(a args) int {
 	span := c.keys
 	if c.forms != nil && len(a) > 1 {
 		span = c.forms[keyword(a[1])]
@@ -54,7 +54,7 @@ func (c *command) firstKey(a args) int {
 }
 
 // routingKey is firstKey, and also finds the tag of a feed.
-func (c *command) routingKey(a args) int {
+func (c *handler) routingKey(a args) int {
 	if c.name == "cs.changes" && len(a) > 2 && is(a[1], "tag") {
 		return 2
 	}

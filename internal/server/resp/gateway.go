@@ -94,7 +94,7 @@ func (s *Server) noteCommit(took time.Duration) {
 }
 
 // runInFlow runs a command that need not hold up those behind it, and reports whether it was one.
-func (c *conn) runInFlow(cmd *command, a args) bool {
+func (c *conn) runInFlow(cmd *handler, a args) bool {
 	if !c.flow.busy() || c.order == acrossShards {
 		return false
 	}

@@ -15,6 +15,6 @@ func (o *Options) level() shard.Level {
 
 func (s *Server) level() shard.Level { return s.opts.level() }
 
-func errLevel(cmd *command) *wire.Refusal {
+func errLevel(cmd *handler) *wire.Refusal {
 	return invalid("'%s' needs feature level %d; `cascade status` says what the cluster waits for", cmd.name, cmd.level)
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/protocol/mutate"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -81,7 +81,7 @@ func (t *transaction) dealOps(all *result, at int) {
 		r.rows = make([]shard.Row, len(s.keys))
 		for k := range s.keys {
 			if r.now = shard.WallTime(all.numbers[at+k]); all.replies != nil {
-				r.rows[k] = mutate.RowIn(all.replies[at+k])
+				r.rows[k] = command.RowIn(all.replies[at+k])
 			}
 		}
 		if at += len(s.keys) + len(s.ops); s.mayFail() && r.replies != nil && len(r.replies[0]) > 0 {

@@ -1,7 +1,7 @@
 package resp
 
 import (
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -185,7 +185,7 @@ func (p *parser) skip(buf []byte) (used int, status parseStatus) {
 	}
 }
 
-func parseInt(word []byte) (int64, bool) { return collection.ParseInteger(word) }
+func parseInt(word []byte) (int64, bool) { return command.ParseInteger(word) }
 
 // is reports whether word is the lower-case keyword, in any case.
 func is(word []byte, keyword string) bool {

@@ -1,7 +1,7 @@
 package resp
 
 import (
-	"github.com/cascade-kv/cascade/internal/protocol/mutate"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -15,7 +15,7 @@ type rehearsal struct {
 	rows []shard.Row
 
 	guess walltime.Span
-	times mutate.TimeRange
+	times command.TimeRange
 	timed bool // Something depends on the time.
 }
 
@@ -35,7 +35,7 @@ type deadline struct {
 // send, which start with a check of each key, and the results of the steps that the
 // others belong to.
 func (h *rehearsal) play(t *transaction) (ops []shard.Op, writers []*result) {
-	h.times, h.timed = mutate.AnyTime(), false
+	h.times, h.timed = command.AnyTime(), false
 	known := make(map[string]*rehearsedRow, len(h.keys))
 	for i, key := range h.keys {
 		known[string(key)] = &rehearsedRow{Row: h.rows[i]}
@@ -72,7 +72,7 @@ func (h *rehearsal) play(t *transaction) (ops []shard.Op, writers []*result) {
 // confirm takes the results of the ops that play returned and their position, and completes those of the steps.
 func (h *rehearsal) confirm(t *transaction, writers []*result, numbers []int64, at shard.Position) {
 	if h.timed {
-		if began, told := mutate.Began(numbers[0]); told {
+		if began, told := command.Began(numbers[0]); told {
 			h.guess.Latest = began
 			_, writers = h.play(t) // That is within the range, so the same steps write.
 		}
@@ -87,11 +87,11 @@ func (h *rehearsal) confirm(t *transaction, writers []*result, numbers []int64, 
 // due, since the check of its version would then fail.
 func (h *rehearsal) apply(op shard.Op, row *rehearsedRow) shard.Failure {
 	const someVersion = 1 // Plain commands ask only whether a version is zero.
-	lookup := mutate.Lookup(func([]byte) shard.Row { return row.Row })
-	effects, outcome := new(mutate.Scratch).Evaluate([]shard.Op{op}, lookup, someVersion, walltime.Span{Latest: h.guess.Latest})
+	lookup := command.Lookup(func([]byte) shard.Row { return row.Row })
+	effects, outcome := new(command.Scratch).Evaluate([]shard.Op{op}, lookup, someVersion, walltime.Span{Latest: h.guess.Latest})
 	for _, effect := range effects {
 		kept := op.Expiry == shard.ExpiryKeep || op.Kind == shard.OpIncrement
-		*row = rehearsedRow{mutate.RowAfter(effect, someVersion), op.Expiry == shard.ExpiryAfter || kept && row.relative}
+		*row = rehearsedRow{command.RowAfter(effect, someVersion), op.Expiry == shard.ExpiryAfter || kept && row.relative}
 		if op.Expiry == shard.ExpiryAt && row.Exists() && h.passed(row.ExpiresAt) {
 			*row = rehearsedRow{}
 		}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"github.com/cascade-kv/cascade/internal/protocol/mutate"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -35,8 +35,8 @@ func (s *Server) timeIn(id shard.ID) (shard.WallTime, *wire.Refusal) {
 		ctx, cancel := context.WithTimeout(s.ctx, borrowFor)
 		defer cancel()
 		ask := shard.Op{Kind: shard.OpCheck, Key: shard.KeyIn(id, b.shards)}
-		mutate.Never().Bind(&ask)
-		theirs, told := mutate.Missed(b.change(ctx, id, []shard.Write{{Ops: []shard.Op{ask}}}, true, nil)[0].numbers)
+		command.Never().Bind(&ask)
+		theirs, told := command.Missed(b.change(ctx, id, []shard.Write{{Ops: []shard.Op{ask}}}, true, nil)[0].numbers)
 		t.wall, t.at, t.told = theirs.Latest, clock.Now(), told
 	}
 	switch {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/cluster/meter"
-	"github.com/cascade-kv/cascade/internal/protocol/mutate"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -142,7 +142,7 @@ func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 			return bad
 		}
 		r := l.write(ctx, shard.Write{Ops: ops})[0]
-		switch primaryTime, missed := mutate.Missed(r.numbers); {
+		switch primaryTime, missed := command.Missed(r.numbers); {
 		case r.refusal == nil:
 			h.confirm(t, writers, r.numbers[len(t.watches):], r.position)
 			t.countRepeats(l.meter)

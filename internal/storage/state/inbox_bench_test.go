@@ -10,23 +10,22 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/cascade-kv/cascade/internal/protocol/collection"
-	"github.com/cascade-kv/cascade/internal/protocol/mutate"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // lonePrimary evaluates commands against a store and its unapplied entries, as a busy primary does.
 type lonePrimary struct {
-	mutate.Lookup
+	command.Lookup
 	applied appliedElements
-	scratch mutate.Scratch
-	overlay mutate.Overlay
+	scratch command.Scratch
+	overlay command.Overlay
 	last    shard.Point
 	pending []shard.Entry
 }
 
-func (p *lonePrimary) patch() *mutate.Patch {
+func (p *lonePrimary) patch() *command.Patch {
 	return p.overlay.Elements(p.applied.store.Position(0), p.pending)
 }
 
@@ -70,8 +69,8 @@ func (p *appliedElements) must(err error) {
 
 func (p *lonePrimary) write(format string, values ...any) {
 	var ops []shard.Op
-	for command := range bytes.SplitSeq(fmt.Appendf(nil, format, values...), []byte(";")) {
-		call, _ := collection.Parse(bytes.Fields(command))
+	for line := range bytes.SplitSeq(fmt.Appendf(nil, format, values...), []byte(";")) {
+		call, _ := command.Parse(bytes.Fields(line))
 		ops = append(ops, call.Op(shard.RESP2))
 	}
 	effects, _ := p.scratch.Evaluate(ops, p, 1, walltime.Span{})

@@ -17,7 +17,7 @@ import (
 // If it does change, the View starts again under a pin, which writes cannot disturb.
 
 // View is some keys, and the elements of those that are large collections, at one position. It
-// implements collection.Source. The zero value is ready for Store.Read, and can be used again.
+// implements command.Source. The zero value is ready for Store.Read, and can be used again.
 type View struct {
 	// Fetches leaves the single elements that come from the disk in the cache until the next flush, for Store.Element.
 	Fetches bool

@@ -1,0 +1,128 @@
+package command
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// This file shows stored and logged collections as members, for feeds and backups.
+
+// Member is a field of a hash with its Value, a member of a sorted set with its Score, or a member of a set.
+type Member struct {
+	Name, Value []byte
+	Score       float64
+}
+
+func (it item) member(kind shard.Type) Member {
+	switch kind {
+	case shard.TypeSortedSet:
+		return Member{Name: it.name, Score: it.score()}
+	case shard.TypeSet:
+		return Member{Name: it.name}
+	default:
+		return Member{Name: it.name, Value: it.value}
+	}
+}
+
+// Size returns how many members the collection with this head has.
+func Size(head shard.Row) int {
+	size, _ := cutCount(head.Value)
+	return size
+}
+
+// Members yields those that lie in a head: all of a small collection, and none of a large one.
+func Members(head shard.Row) iter.Seq[Member] {
+	return func(yield func(Member) bool) {
+		if _, items := cutCount(head.Value); !head.Type.IsLarge() {
+			eachItem(items, func(it item) bool { return yield(it.member(head.Type)) })
+		}
+	}
+}
+
+// MemberOf returns the member that an element holds. It reports false for one that only orders a sorted set.
+func MemberOf(name, value []byte) (_ Member, ok bool) {
+	for kind, prefix := range memberPrefixes {
+		if prefix != nil && len(name) > hashBytes && name[0] == prefix[0] {
+			return itemOf(name, value).member(shard.Type(kind)), true
+		}
+	}
+	return Member{}, false
+}
+
+// AddOp returns an op that adds at least one member to a collection, or replaces those of the same names.
+func AddOp(key []byte, t shard.Type, members []Member) shard.Op {
+	call := Call{Keys: [][]byte{key}}
+	for _, m := range members {
+		switch t &^ shard.Large {
+		case shard.TypeHash:
+			call.Arguments = append(call.Arguments, m.Name, m.Value)
+		case shard.TypeSortedSet:
+			call.Arguments = append(call.Arguments, AppendScore(nil, m.Score), m.Name)
+		default:
+			call.Arguments = append(call.Arguments, m.Name)
+		}
+	}
+	call.Command = byName[[...]string{shard.TypeHash: "hset", shard.TypeSet: "sadd", shard.TypeSortedSet: "zadd"}[t&^shard.Large]]
+	return call.Op(shard.RESP2)
+}
+
+// Change is an effect on a key or a tag. If it puts a collection, it has no Value, and its Type is without shard.Large.
+type Change struct {
+	shard.Effect
+	Size    int      // Of the collection, afterwards.
+	Whole   bool     // Members has all of them.
+	Members []Member // Those that were stored.
+	Removed [][]byte
+}
+
+// Word returns what feeds call the change.
+func (c *Change) Word() string {
+	if c.Type.IsCollection() {
+		return "members"
+	}
+	return [...]string{shard.Put: "set", shard.Delete: "del", shard.DeleteTag: "deltag"}[c.Kind]
+}
+
+// Changes yields an entry's effects, with those on elements gathered into the change of their key.
+func Changes(entry shard.Entry) iter.Seq[Change] {
+	return func(yield func(Change) bool) {
+		var c Change
+		for effect := range entry.Effects() {
+			if effect.Kind.OfElements() {
+				c.gather(effect)
+				continue
+			}
+			if c.Finish(effect); !yield(c) {
+				return
+			}
+			c = Change{}
+		}
+	}
+}
+
+// gather relies on the order of a command's effects: those on a key's elements come directly before that on its head.
+func (c *Change) gather(effect shard.Effect) {
+	switch name := shard.ElementKey(effect.Key).Name(); {
+	case effect.Kind == shard.ClearElements:
+		*c = Change{Whole: true}
+	case len(name) <= hashBytes || name[0] == placeMark:
+	case effect.Kind == shard.DeleteElement:
+		c.Removed = append(c.Removed, itemOf(name, nil).name)
+	default:
+		member, _ := MemberOf(name, effect.Value)
+		c.Members = append(c.Members, member)
+	}
+}
+
+// Finish takes the effect on the key itself.
+func (c *Change) Finish(effect shard.Effect) {
+	if !effect.Type.IsCollection() {
+		*c = Change{Effect: effect}
+		return
+	}
+	head := shard.Row{Value: effect.Value, Type: effect.Type}
+	c.Effect, c.Size, c.Whole = effect, Size(head), c.Whole || !effect.Type.IsLarge()
+	c.Value, c.Type, c.Members = nil, effect.Type&^shard.Large, slices.AppendSeq(c.Members, Members(head))
+}

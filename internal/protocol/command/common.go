@@ -1,0 +1,50 @@
+package command
+
+import (
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// This file has the commands that are the same for every type.
+
+func getSize(r *Runner, c *collection) *wire.Refusal {
+	r.out.count(c.size)
+	return nil
+}
+
+func getOne(r *Runner, c *collection) *wire.Refusal {
+	value, found := c.get(r.args[0])
+	r.out.value(c.kind, value, found)
+	return nil
+}
+
+func getMany(r *Runner, c *collection) *wire.Refusal {
+	r.out.array(len(r.args))
+	for _, name := range r.args {
+		if value, found := c.get(name); r.hold(item{value: value}) {
+			r.out.value(c.kind, value, found)
+		}
+	}
+	return nil
+}
+
+// pickAll allocates nothing for a small collection.
+func (c *collection) pickAll() {
+	r := c.runner
+	if c.large {
+		c.each(r.pick)
+		return
+	}
+	r.spend(c.size)
+	eachItem(c.items, r.pick)
+}
+
+func removeNamed(r *Runner, c *collection) *wire.Refusal {
+	before := c.size
+	for _, name := range r.args {
+		if c.size > 0 {
+			c.remove(name)
+		}
+	}
+	r.out.count(before - c.size)
+	return nil
+}

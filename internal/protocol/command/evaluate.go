@@ -1,0 +1,298 @@
+package command
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/cascade-kv/cascade/internal/protocol/walltime"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// Log is the end of the primary's log.
+type Log interface {
+	Elements
+	Row(key []byte) shard.Row
+	// DeletedFrom reports whether a key may have been deleted at a position or later.
+	DeletedFrom(key []byte, from shard.Position) bool
+}
+
+// Lookup is a Log that has rows, but no elements and no past.
+type Lookup func(key []byte) shard.Row
+
+// Row implements Log.
+func (l Lookup) Row(key []byte) shard.Row { return l(key) }
+
+// DeletedFrom implements Log.
+func (Lookup) DeletedFrom([]byte, shard.Position) bool { return false }
+
+// Element implements Log.
+func (Lookup) Element(_, _ []byte) ([]byte, bool) { return nil, false }
+
+// Walk implements Log.
+func (Lookup) Walk([]byte, shard.Walk, func(_, _ []byte) bool) {}
+
+// maxEffectBytes bounds an entry. Changing an expiry logs the value again, so
+// effects can be larger than the ops that caused them.
+const maxEffectBytes = shard.MaxBatchBytes + shard.MaxBatchKeys*len("-9223372036854775808")
+
+// evaluation is a write in progress.
+type evaluation struct {
+	log      Log
+	position shard.Position
+	now      walltime.Span
+	effects  []shard.Effect
+	messages []shard.Effect // They follow the effects, and no lookup sees them.
+	final    int            // So many effects are those of other callers, and must not be replaced.
+	lookedUp int            // Bytes of values.
+	due      []shard.Row
+	size     int // Of the effects.
+
+	runner   *Runner
+	reply    []byte // Of the present op.
+	elements Patch  // What effects[:patched] do.
+	patched  int
+
+	// Each key's and tag's last effect among effects[:indexed], counted from 1.
+	lastOfKey, lastOfTag map[string]int
+	indexed              int
+}
+
+// maxUnindexed effects are searched one by one. Most writes have no more, and
+// build no index.
+const maxUnindexed = 16
+
+// Evaluate returns the effects and the outcome of ops, as the entry at position.
+// A write that fails has no effects. Only ops that need a key's row look it up,
+// and to them a key that is due is absent.
+func Evaluate(ops []shard.Op, lookup Lookup, position shard.Position, now shard.WallTime) ([]shard.Effect, shard.Outcome) {
+	return new(Scratch).Evaluate(ops, lookup, position, walltime.Exactly(now))
+}
+
+// Scratch is memory for evaluating short writes.
+type Scratch struct {
+	effects    [8]shard.Effect
+	results    [4]int64
+	evaluation evaluation
+	runner     Runner
+	Sparing    bool // See shard.MaxSparingReplyBytes.
+	// Visits, unless it is zero, takes the place of shard.MaxWriteVisits.
+	Visits int
+	// Due has the Key and Type of the rows that the last write took as absent because they were due.
+	Due []shard.Row
+}
+
+// Evaluate is the package's Evaluate, with results that last until its next call.
+func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now walltime.Span) ([]shard.Effect, shard.Outcome) {
+	e := &s.evaluation
+	*e = evaluation{log: log, position: position, now: now, effects: slices.Grow(s.effects[:0], len(ops)), runner: &s.runner}
+	budget := WriteBudget()
+	budget.Visits = cmp.Or(s.Visits, budget.Visits)
+	s.runner.Begin(budget)
+	s.runner.Seed(uint64(position), uint64(now.Latest))
+	results := slices.Grow(s.results[:0], len(ops))[:len(ops)]
+	var replies [][]byte
+	replyBytes := 0
+	for i := range ops {
+		e.reply = nil
+		result, failure := e.run(&ops[i])
+		s.Due, replyBytes = e.due, replyBytes+len(e.reply)
+		if e.size > maxEffectBytes || e.lookedUp > shard.MaxLookupBytes || replyBytes > shard.MaxReplyBytes || s.Sparing && replyBytes > shard.MaxSparingReplyBytes {
+			failure = shard.EffectsTooLarge
+		}
+		if failure == shard.CommandFailed {
+			return nil, shard.Outcome{Failure: failure, Results: []int64{int64(i)}, Replies: [][]byte{e.reply}}
+		}
+		if failure != shard.NoFailure {
+			return nil, shard.Outcome{Failure: failure, Results: []int64{int64(i)}}
+		}
+		if times, bound := timeRangeOf(&ops[i]); bound {
+			if result = int64(now.Latest); !times.holds(now) {
+				return nil, shard.Outcome{Failure: shard.ConditionFailed, Results: []int64{int64(i), int64(now.Earliest), int64(now.Latest)}}
+			}
+		}
+		if results[i] = result; e.reply != nil {
+			replies = slices.Grow(replies, len(ops)-len(replies))[:len(ops)]
+			replies[i] = e.reply
+		}
+	}
+	return append(e.effects, e.messages...), shard.Outcome{Results: results, Replies: replies}
+}
+
+// VisitedBytes returns the members that the last write visited, as their share of shard.MaxLookupBytes.
+func (s *Scratch) VisitedBytes() int {
+	return s.runner.Spent() * BytesPerVisit
+}
+
+// LooksUp reports whether evaluating an op needs its key's row.
+func LooksUp(op *shard.Op) bool {
+	blind := op.Kind == shard.OpDeleteTag || op.Kind == shard.OpPublish || op.Kind == shard.OpPut && op.If == shard.Always && op.Expiry != shard.ExpiryKeep
+	return !blind
+}
+
+// NamesTime reports whether an op depends on the time of day, whatever its key holds.
+func NamesTime(op *shard.Op) bool {
+	_, bound := timeRangeOf(op)
+	return bound || op.Expiry == shard.ExpiryAfter
+}
+
+func (e *evaluation) run(op *shard.Op) (int64, shard.Failure) {
+	var row shard.Row
+	if LooksUp(op) && (op.Kind != shard.OpCommand || op.If != shard.Always) { // A command looks for itself.
+		row = e.Row(op.Key)
+	}
+	if !e.holds(op, row) {
+		if op.Optional {
+			return 0, shard.NoFailure
+		}
+		return 0, shard.ConditionFailed
+	}
+	switch op.Kind {
+	case shard.OpPut:
+		e.put(op, op.Value, shard.TypeString, row)
+	case shard.OpDelete:
+		if !row.Exists() {
+			return 0, shard.NoFailure
+		}
+		e.delete(op.Key, row)
+	case shard.OpCommand:
+		if op.IsApart() {
+			e.final = len(e.effects)
+		}
+		return e.command(op)
+	case shard.OpRead:
+		return e.read(op, row)
+	case shard.OpIncrement, shard.OpTryIncrement:
+		return e.increment(op, row)
+	case shard.OpExpire:
+		if !row.Exists() || op.Expiry == shard.ExpiryNever && row.ExpiresAt == 0 {
+			return 0, shard.NoFailure
+		}
+		e.put(op, row.Value, row.Type, row)
+	case shard.OpDeleteTag:
+		e.Apply(shard.Effect{Kind: shard.DeleteTag, Key: op.Key})
+	case shard.OpPublish:
+		e.messages, e.size = append(e.messages, op.Message().Effect()), e.size+len(op.Key)+len(op.Value)
+	case shard.OpCheck:
+	}
+	return 1, shard.NoFailure
+}
+
+// holds tests an op's condition.
+func (e *evaluation) holds(op *shard.Op, row shard.Row) bool {
+	switch op.If {
+	case shard.IfVersion:
+		watched := op.Kind == shard.OpCheck && op.Number != 0 // See shard.Unchanged.
+		return row.Version == op.Version && (!watched || !e.log.DeletedFrom(op.Key, shard.Position(op.Number)))
+	case shard.IfStillAbsent:
+		return !row.Exists() && !e.log.DeletedFrom(op.Key, op.Version+1)
+	case shard.IfExists:
+		return row.Exists()
+	case shard.Always:
+		return true
+	case shard.IfString, shard.IfNoCollection:
+		return row.Type == shard.TypeString && (row.Exists() || op.If == shard.IfNoCollection)
+	case shard.IfPersistent, shard.IfExpiring:
+		return row.Exists() && (row.ExpiresAt == 0) == (op.If == shard.IfPersistent)
+	case shard.IfExtends:
+		return row.ExpiresAt != 0 && e.deadline(op) > row.ExpiresAt
+	default:
+		return row.Exists() && row.ExpiresAt == 0 && op.If == shard.IfShortens || row.ExpiresAt != 0 && e.deadline(op) < row.ExpiresAt
+	}
+}
+
+// deadline returns the time that an op names.
+func (e *evaluation) deadline(op *shard.Op) shard.WallTime {
+	if op.Expiry == shard.ExpiryAfter {
+		return e.now.Latest + min(shard.WallTime(op.Number), math.MaxInt64-e.now.Latest)
+	}
+	return shard.WallTime(op.Number)
+}
+
+func (e *evaluation) delete(key []byte, old shard.Row) {
+	Delete(key, old.Type.IsLarge(), e.Apply)
+}
+
+// Row returns a key's row after the effects so far.
+func (e *evaluation) Row(key []byte) shard.Row {
+	if len(e.effects)-e.indexed > maxUnindexed {
+		e.index()
+	}
+	tag := shard.Tag(key)
+	for _, effect := range slices.Backward(e.effects[e.indexed:]) {
+		switch {
+		case effect.Kind == shard.DeleteTag && bytes.Equal(effect.Key, tag):
+			return shard.Row{}
+		case effect.Kind < shard.DeleteTag && bytes.Equal(effect.Key, key):
+			return RowAfter(effect, e.position)
+		}
+	}
+	if last := max(e.lastOfKey[string(key)], e.lastOfTag[string(tag)]); last > 0 {
+		return RowAfter(e.effects[last-1], e.position)
+	}
+	row := e.log.Row(key)
+	if e.lookedUp += len(row.Value); row.Due(e.now.Earliest) {
+		e.due = append(e.due, shard.Row{Key: key, Type: row.Type})
+		return shard.Row{}
+	}
+	return row
+}
+
+func (e *evaluation) index() {
+	if e.lastOfKey == nil {
+		e.lastOfKey, e.lastOfTag = make(map[string]int, cap(e.effects)), make(map[string]int)
+	}
+	for _, effect := range e.effects[e.indexed:] {
+		if e.indexed++; effect.Kind == shard.DeleteTag {
+			e.lastOfTag[string(effect.Key)] = e.indexed
+		} else if effect.Kind < shard.DeleteTag {
+			e.lastOfKey[string(effect.Key)] = e.indexed
+		}
+	}
+}
+
+// RowAfter returns the row that a Put or Delete at position leaves.
+func RowAfter(effect shard.Effect, position shard.Position) shard.Row {
+	if effect.Kind != shard.Put {
+		return shard.Row{}
+	}
+	return shard.Row{Value: effect.Value, Version: position, ExpiresAt: effect.ExpiresAt, Type: effect.Type}
+}
+
+func (e *evaluation) put(op *shard.Op, value []byte, holds shard.Type, old shard.Row) {
+	effect := shard.Effect{Kind: shard.Put, Type: holds, Key: op.Key, Value: value}
+	switch op.Expiry {
+	case shard.ExpiryKeep:
+		effect.ExpiresAt = old.ExpiresAt
+	case shard.ExpiryAfter, shard.ExpiryAt:
+		effect.ExpiresAt = e.deadline(op)
+		if op.Expiry == shard.ExpiryAfter && op.Number <= 0 || op.Expiry == shard.ExpiryAt && effect.ExpiresAt <= e.now.Earliest {
+			e.delete(op.Key, old)
+			return
+		}
+	case shard.ExpiryNever:
+	}
+	e.Apply(effect)
+}
+
+func (e *evaluation) increment(op *shard.Op, row shard.Row) (int64, shard.Failure) {
+	var old int64
+	if row.Type != shard.TypeString {
+		return e.failAlone(op, shard.WrongType)
+	} else if row.Exists() {
+		var ok bool
+		if old, ok = ParseInteger(row.Value); !ok {
+			return e.failAlone(op, shard.NotAnInteger)
+		}
+	}
+	sum := old + op.Number
+	if (sum > old) != (op.Number > 0) {
+		return e.failAlone(op, shard.IntegerOverflow)
+	}
+	e.Apply(shard.Effect{
+		Kind: shard.Put, Key: op.Key, Value: strconv.AppendInt(nil, sum, 10), ExpiresAt: row.ExpiresAt,
+	})
+	return sum, shard.NoFailure
+}

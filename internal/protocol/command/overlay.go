@@ -1,0 +1,79 @@
+package command
+
+import (
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// An overlay may still hold this many applied entries, of about this many bytes.
+const (
+	spareEntries = 1024
+	spareBytes   = 1 << 20
+)
+
+// effectNumber orders the effects that an overlay has indexed, from 1.
+type effectNumber int
+
+type pendingRow struct {
+	shard.Row
+	by effectNumber
+}
+
+// Overlay shows a primary its own unapplied entries. It indexes them only when
+// a lookup needs it, so plain puts cost nothing here.
+type Overlay struct {
+	from, to shard.Position // It reflects the entries after from, up to to.
+	rows     map[string]pendingRow
+	tags     map[string]effectNumber // The last delete of each.
+	effects  effectNumber
+	elements Patch
+	// Its rows keep the entries' bytes alive. It starts over when those pass maxBytes.
+	bytes, maxBytes int
+}
+
+// Lookup returns what the entries after applied, given as pending, leave of a
+// key. It reports false if they do not touch it.
+func (o *Overlay) Lookup(key []byte, applied shard.Position, pending []shard.Entry) (shard.Row, bool) {
+	if o.reflect(applied, pending); len(pending) == 0 {
+		return shard.Row{}, false
+	}
+	row, ok := o.rows[string(key)]
+	if o.tags[string(shard.Tag(key))] > row.by {
+		return shard.Row{}, true
+	}
+	return row.Row, ok
+}
+
+// Elements is Lookup for the elements of large collections.
+func (o *Overlay) Elements(applied shard.Position, pending []shard.Entry) *Patch {
+	o.reflect(applied, pending)
+	return &o.elements
+}
+
+func (o *Overlay) reflect(applied shard.Position, pending []shard.Entry) {
+	if len(pending) == 0 {
+		*o = Overlay{}
+		return
+	}
+	if o.rows == nil || o.to < applied || int(applied-o.from) > spareEntries+len(pending) || o.bytes > o.maxBytes {
+		*o = Overlay{from: applied, to: applied, rows: make(map[string]pendingRow), tags: make(map[string]effectNumber)}
+	}
+	for _, entry := range pending[o.to-applied:] {
+		o.index(entry)
+	}
+	if o.maxBytes == 0 {
+		o.maxBytes = 2*o.bytes + spareBytes
+	}
+}
+
+func (o *Overlay) index(entry shard.Entry) {
+	o.to, o.bytes = entry.Position, o.bytes+len(entry.Bytes())
+	for effect := range entry.Effects() {
+		if o.effects++; effect.Kind == shard.DeleteTag {
+			o.tags[string(effect.Key)] = o.effects
+		} else if effect.Kind.OfElements() {
+			o.elements.Apply(effect)
+		} else {
+			o.rows[string(effect.Key)] = pendingRow{RowAfter(effect, entry.Position), o.effects}
+		}
+	}
+}

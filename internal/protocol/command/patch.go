@@ -1,0 +1,164 @@
+package command
+
+import (
+	"bytes"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// Elements is those of a shard's large collections. See Source.
+type Elements interface {
+	Element(key, name []byte) (value []byte, found bool)
+	Walk(key []byte, w shard.Walk, visit func(name, value []byte) bool)
+}
+
+// Patch is what some effects have done to elements, by the key of their collection. It refers
+// to the effects' bytes. The zero value is empty.
+type Patch struct {
+	first  *patched // Most patches are of one write, and have no other.
+	others map[string]*patched
+	nodes  []patchNode // The newest, with room for more.
+}
+
+type patched struct {
+	key     []byte
+	cleared bool // Nothing beneath shows through.
+	names   *patchNode
+}
+
+type patchedValue struct {
+	value []byte
+	found bool
+}
+
+func (p *Patch) find(key []byte) *patched {
+	if p.first != nil && bytes.Equal(p.first.key, key) {
+		return p.first
+	}
+	return p.others[string(key)]
+}
+
+// put adds a collection, or replaces the one with its key.
+func (p *Patch) put(c *patched) {
+	if p.first == nil || bytes.Equal(p.first.key, c.key) {
+		p.first = c
+		return
+	}
+	if p.others == nil {
+		p.others = make(map[string]*patched)
+	}
+	p.others[string(c.key)] = c
+}
+
+// Apply takes an effect on elements.
+func (p *Patch) Apply(effect shard.Effect) {
+	key := shard.ElementKey(effect.Key)
+	c := p.find(key.Owner())
+	if clears := effect.Kind == shard.ClearElements; c == nil || clears {
+		c = &patched{key: key.Owner(), cleared: clears}
+		if p.put(c); clears {
+			return
+		}
+	}
+	if len(p.nodes) == cap(p.nodes) {
+		const least, most = 2, 128
+		p.nodes = make([]patchNode, 0, min(max(2*cap(p.nodes), least), most))
+	}
+	p.nodes = append(p.nodes, newPatchNode(key.Name(), patchedValue{effect.Value, effect.Kind == shard.PutElement}))
+	c.names = c.names.with(&p.nodes[len(p.nodes)-1])
+}
+
+// Element lays the patch over that of beneath.
+func (p *Patch) Element(beneath Elements, key, name []byte) (value []byte, found bool) {
+	if c := p.find(key); c != nil {
+		if n := c.names.above(name, true); n != nil && bytes.Equal(n.name, name) {
+			return n.value, n.found
+		} else if c.cleared {
+			return nil, false
+		}
+	}
+	return beneath.Element(key, name)
+}
+
+// Walk lays the patch over that of beneath.
+func (p *Patch) Walk(beneath Elements, key []byte, w shard.Walk, visit func(name, value []byte) bool) {
+	c := p.find(key)
+	if c == nil {
+		beneath.Walk(key, w, visit)
+		return
+	}
+	m := merger{patched: c, walk: w, visit: visit, more: true}
+	if m.start(); !c.cleared {
+		beneath.Walk(key, w, m.offer)
+	}
+	for m.more && m.next != nil {
+		m.takeOwn()
+	}
+}
+
+// merger is a walk of a patch, beside one of what lies beneath.
+type merger struct {
+	*patched
+	walk  shard.Walk
+	visit func(name, value []byte) bool
+	more  bool
+	next  *patchNode
+}
+
+func (m *merger) start() {
+	var n *patchNode
+	switch w := m.walk; {
+	case !w.Reverse && len(w.Edge) == 0:
+		n = m.names.above(w.Prefix, true)
+	case !w.Reverse:
+		n = m.names.above(w.Edge, true)
+	case len(w.Edge) == 0:
+		n = m.names.last()
+	default:
+		n = m.names.below(w.Edge)
+	}
+	m.moveTo(n)
+}
+
+// moveTo passes only names that come before those of the walk's prefix.
+func (m *merger) moveTo(n *patchNode) {
+	for m.next = n; m.next != nil && !bytes.HasPrefix(m.next.name, m.walk.Prefix); m.next = m.after(m.next) {
+		if !m.precedes(m.next.name, m.walk.Prefix) {
+			m.next = nil
+			return
+		}
+	}
+}
+
+func (m *merger) after(n *patchNode) *patchNode {
+	if m.walk.Reverse {
+		return m.names.below(n.name)
+	}
+	return m.names.above(n.name, false)
+}
+
+func (m *merger) precedes(a, b []byte) bool {
+	order := bytes.Compare(a, b)
+	return order != 0 && (order > 0) == m.walk.Reverse
+}
+
+func (m *merger) takeOwn() {
+	n := m.next
+	if m.more = !n.found || m.visit(n.name, n.value); m.more {
+		m.moveTo(m.after(n))
+	}
+}
+
+func (m *merger) offer(name, value []byte) bool {
+	for m.more && m.next != nil && m.precedes(m.next.name, name) {
+		m.takeOwn()
+	}
+	switch {
+	case !m.more:
+	case m.next != nil && bytes.Equal(m.next.name, name):
+		m.takeOwn()
+	default:
+		m.more = m.visit(name, value)
+	}
+	return m.more
+}

@@ -1,0 +1,92 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// This file has the ops that have replies, and makes an evaluation a Store.
+
+func (e *evaluation) command(op *shard.Op) (int64, shard.Failure) {
+	switch reply, refusal := e.runner.Change(e, op.Key, op.Value); {
+	case e.runner.Stopped():
+		return 0, shard.EffectsTooLarge
+	case reply[0] == ':':
+		n, _ := ParseInteger(reply[1 : len(reply)-len("\r\n")])
+		return n, shard.NoFailure
+	case refusal != nil && !op.Optional:
+		e.reply = bytes.Clone(reply)
+		return 0, shard.CommandFailed
+	default:
+		e.reply = bytes.Clone(reply)
+		return 0, shard.NoFailure
+	}
+}
+
+// failAlone turns the failure of an OpTryIncrement into its reply.
+func (e *evaluation) failAlone(op *shard.Op, failure shard.Failure) (int64, shard.Failure) {
+	if op.Kind != shard.OpTryIncrement {
+		return 0, failure
+	}
+	e.reply = wire.Explain(shard.Outcome{Failure: failure}).AppendReply(nil)
+	return 0, shard.NoFailure
+}
+
+// rowMark starts the reply of an OpRead whose key exists, as no reply in RESP does. The type, the expiry and the value follow.
+const rowMark = 0
+
+func (e *evaluation) read(op *shard.Op, row shard.Row) (int64, shard.Failure) {
+	if row.Exists() {
+		e.reply = binary.AppendUvarint([]byte{rowMark, byte(row.Type)}, uint64(row.ExpiresAt))
+		if op.Number == 1 && row.Type == shard.TypeString {
+			e.reply = append(e.reply, row.Value...)
+		}
+	}
+	return int64(e.now.Latest), shard.NoFailure
+}
+
+// RowIn takes the reply of an OpRead. The row's version says only whether the key exists.
+func RowIn(reply []byte) shard.Row {
+	const typeEnd = 2
+	if len(reply) <= typeEnd {
+		return shard.Row{}
+	}
+	expiresAt, n := binary.Uvarint(reply[typeEnd:])
+	return shard.Row{Version: 1, Type: shard.Type(reply[1]), ExpiresAt: shard.WallTime(expiresAt), Value: reply[typeEnd+max(n, 0):]}
+}
+
+// Apply implements Store. Of a run of changes to a small collection by one caller's write, only the last is logged.
+func (e *evaluation) Apply(effect shard.Effect) {
+	if n := len(e.effects); n > e.final && effect.Type != shard.TypeString && e.effects[n-1].Type == effect.Type && bytes.Equal(e.effects[n-1].Key, effect.Key) {
+		e.size += len(effect.Value) - len(e.effects[n-1].Value)
+		e.effects[n-1] = effect
+		return
+	}
+	if e.effects, e.size = append(e.effects, effect), e.size+len(effect.Key)+len(effect.Value); e.size > maxEffectBytes {
+		e.runner.Stop()
+	}
+}
+
+// Element implements Source.
+func (e *evaluation) Element(key, name []byte) ([]byte, bool) {
+	return e.patch().Element(e.log, key, name)
+}
+
+// Walk implements Source.
+func (e *evaluation) Walk(key []byte, w shard.Walk, visit func(name, value []byte) bool) {
+	e.patch().Walk(e.log, key, w, visit)
+}
+
+// patch is brought up to date only on demand, so the last command of a write adds nothing to it.
+func (e *evaluation) patch() *Patch {
+	for _, effect := range e.effects[e.patched:] {
+		if effect.Kind.OfElements() {
+			e.elements.Apply(effect)
+		}
+	}
+	e.patched = len(e.effects)
+	return &e.elements
+}

@@ -1,0 +1,180 @@
+package command
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// addOptions are the words between ZADD's key and its first score.
+type addOptions struct{ nx, xx, gt, lt, ch, incr bool }
+
+func (o *addOptions) flag(word []byte) *bool {
+	switch {
+	case is(word, "nx"):
+		return &o.nx
+	case is(word, "xx"):
+		return &o.xx
+	case is(word, "gt"):
+		return &o.gt
+	case is(word, "lt"):
+		return &o.lt
+	case is(word, "ch"):
+		return &o.ch
+	case is(word, "incr"):
+		return &o.incr
+	}
+	return nil
+}
+
+// parse takes the options, and returns the scores and members.
+func (o *addOptions) parse(words [][]byte) ([][]byte, *wire.Refusal) {
+	for ; len(words) > 0 && o.flag(words[0]) != nil; words = words[1:] {
+		*o.flag(words[0]) = true
+	}
+	switch {
+	case len(words) == 0 || len(words)%2 != 0:
+		return nil, errSyntax
+	case o.nx && o.xx:
+		return nil, invalid("XX and NX options at the same time are not compatible")
+	case o.nx && (o.gt || o.lt) || o.gt && o.lt:
+		return nil, invalid("GT, LT, and/or NX options at the same time are not compatible")
+	case o.incr && len(words) > 2:
+		return nil, invalid("INCR option supports a single increment-element pair")
+	}
+	return words, nil
+}
+
+func addScored(r *Runner) *wire.Refusal      { return r.addScored(addOptions{}) }
+func incrementScore(r *Runner) *wire.Refusal { return r.addScored(addOptions{incr: true}) }
+
+func (r *Runner) addScored(o addOptions) *wire.Refusal {
+	pairs, bad := o.parse(r.args)
+	if bad != nil {
+		return bad
+	}
+	scores := make([]float64, 0, 4)
+	for i := 0; i < len(pairs); i += 2 {
+		score, ok := r.parseScore(pairs[i])
+		if scores = append(scores, score); !ok {
+			return errNotFloat
+		}
+	}
+	c, bad := r.open(shard.TypeSortedSet)
+	if bad = cmp.Or(bad, checkSizes(pairs[1:], 2)); bad != nil {
+		return bad
+	}
+	counted := 0
+	for i, score := range scores {
+		name, old := pairs[2*i+1], 0.0
+		stored, found := c.get(name)
+		if found {
+			if old = scoreIn(stored); o.incr {
+				score += old
+			}
+		}
+		switch {
+		case found && o.nx || !found && o.xx || found && (o.gt && score <= old || o.lt && score >= old):
+			continue
+		case math.IsNaN(score):
+			return invalid("resulting score is not a number (NaN)")
+		case o.incr:
+			r.out.score(score)
+			counted++
+		case !found || o.ch && score != old:
+			counted++
+		}
+		c.replace(item{name, storedScore(score)}, stored, found)
+	}
+	if c.save(); !o.incr {
+		r.out.count(counted)
+	} else if counted == 0 {
+		r.out.null('$')
+	}
+	return nil
+}
+
+func getRank(name string, d direction) action {
+	return func(r *Runner) *wire.Refusal {
+		withScore := len(r.args) == 2
+		if len(r.args) > 2 {
+			return errArity(name)
+		} else if withScore && !is(r.args[1], "withscore") {
+			return errSyntax
+		}
+		c, bad := r.open(shard.TypeSortedSet)
+		if bad != nil {
+			return bad
+		}
+		switch stored, found := c.get(r.args[0]); {
+		case !found && withScore:
+			r.out.null('*')
+		case !found:
+			r.out.null('$')
+		case withScore:
+			r.out.array(2)
+			r.out.count(c.rank(item{r.args[0], stored}, d))
+			r.out.score(scoreIn(stored))
+		default:
+			r.out.count(c.rank(item{r.args[0], stored}, d))
+		}
+		return nil
+	}
+}
+
+// pop picks and removes up to count members, from where a direction starts.
+func (c *collection) pop(d direction, count int) {
+	c.pickRanks(0, min(count, c.size), d)
+	c.trim(d)
+	c.save()
+}
+
+func popEnd(d direction) action {
+	return func(r *Runner) *wire.Refusal {
+		count, bad := optionalCount(r.args)
+		if bad != nil {
+			return bad
+		}
+		c, bad := r.open(shard.TypeSortedSet)
+		if bad == nil {
+			c.pop(d, count)
+			r.out.pairs(c.kind, &r.picked, len(r.args) == 1 && r.out.dialect == shard.RESP3)
+		}
+		return bad
+	}
+}
+
+// popFromFirst is ZMPOP.
+func popFromFirst(r *Runner) *wire.Refusal {
+	if len(r.args) == 0 || !is(r.args[0], "min") && !is(r.args[0], "max") {
+		return errSyntax
+	}
+	count, rest := 1, r.args[1:]
+	if len(rest) >= 2 && is(rest[0], "count") {
+		var ok bool
+		if count, ok = parseCount(rest[1], 1); !ok {
+			return invalid("count should be greater than 0")
+		}
+		rest = rest[2:]
+	}
+	if len(rest) > 0 {
+		return errSyntax
+	}
+	for _, key := range r.keys {
+		c, bad := r.openKey(key, shard.TypeSortedSet)
+		if bad != nil {
+			return bad
+		}
+		if c.size > 0 {
+			c.pop(direction(is(r.args[0], "max")), count)
+			r.out.array(2)
+			r.out.bulk(key)
+			r.out.pairs(c.kind, &r.picked, true)
+			return nil
+		}
+	}
+	r.out.null('*')
+	return nil
+}
