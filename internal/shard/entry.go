@@ -59,7 +59,7 @@ func (e Effect) Under(tag []byte) bool {
 // forwarded as the bytes that its primary wrote:
 //
 //	hash:8 position epoch time request:bytes outcome:bytes effect...
-//	request = [id:16 [date]]
+//	request = [id:16 [date [answered]]]
 //	effect = kind key:bytes [value:bytes [expiresAt [type]]]
 //
 // The hash is little-endian, other numbers are varints, and bytes follow their
@@ -76,6 +76,7 @@ type Receipt struct {
 	Position Position
 	Time     LogTime
 	Outcome  PackedOutcome
+	Answered Answered // Only an entry has it, and only from Level5 on.
 }
 
 // PackedOutcome is an Outcome as entries and receipts hold it.
@@ -119,19 +120,20 @@ func (p PackedOutcome) Unpack() Outcome {
 // Draft is an entry that has no place in a log yet. A start entry (S7) has no
 // request and no effects.
 type Draft struct {
-	Epoch   Epoch
-	Time    LogTime
-	Date    WallTime // See Entry.Date.
-	Request RequestID
-	Outcome PackedOutcome
-	Effects []Effect
+	Epoch    Epoch
+	Time     LogTime
+	Date     WallTime // See Entry.Date.
+	Request  RequestID
+	Answered Answered
+	Outcome  PackedOutcome
+	Effects  []Effect
 }
 
 const hashBytes = 8
 
 // After seals d as the entry that follows prev.
 func (d Draft) After(prev Point) Entry {
-	size := hashBytes + 3*binary.MaxVarintLen64 + len(d.Request) + 4 + len(d.Outcome)
+	size := hashBytes + 4*binary.MaxVarintLen64 + len(d.Request) + 4 + len(d.Outcome)
 	for _, e := range d.Effects {
 		size += len(e.Key) + len(e.Value) + 16
 	}
@@ -149,12 +151,15 @@ func (d Draft) After(prev Point) Entry {
 }
 
 func (d *Draft) appendRequest(raw []byte) []byte {
-	request := make([]byte, 0, len(d.Request)+binary.MaxVarintLen64)
+	request := make([]byte, 0, len(d.Request)+2*binary.MaxVarintLen64)
 	if d.Date > 0 || d.Request != (RequestID{}) {
 		request = append(request, d.Request[:]...)
 	}
-	if d.Date > 0 {
+	if d.Date > 0 || d.Answered > 0 {
 		request = binary.AppendUvarint(request, uint64(d.Date))
+	}
+	if d.Answered > 0 {
+		request = binary.AppendUvarint(request, uint64(d.Answered))
 	}
 	return appendBytes(raw, request)
 }
@@ -294,7 +299,10 @@ func (r *reader) bytes() []byte {
 
 func (r *reader) receipt() Receipt {
 	receipt := Receipt{Time: LogTime(r.number())}
-	copy(receipt.Request[:], r.bytes())
+	request := r.bytes()
+	further := reader{rest: request[copy(receipt.Request[:], request):]}
+	further.number() // The date.
+	receipt.Answered = Answered(further.number())
 	receipt.Outcome = r.bytes()
 	return receipt
 }

@@ -119,6 +119,8 @@ func (o *Op) Shard(shards int) ID {
 // Write is a request to change one shard.
 type Write struct {
 	ID RequestID
+	// Answered may be set if the ID is counted, and not a caller's own.
+	Answered Answered
 	// Repeat says that an earlier attempt may still be on its way. The primary
 	// then logs a failure too, so that the earlier attempt cannot succeed later.
 	Repeat bool
@@ -137,8 +139,9 @@ type Write struct {
 
 // Part is one write of a series. It takes the next Ops of the series' ops.
 type Part struct {
-	ID  RequestID
-	Ops int
+	ID       RequestID
+	Answered Answered
+	Ops      int
 }
 
 // Series joins writes that have ids, and returns a lone one as it is.
@@ -147,7 +150,7 @@ func Series(writes []Write) (all Write) {
 		return writes[0]
 	}
 	for _, w := range writes {
-		all.Ops, all.Parts = append(all.Ops, w.Ops...), append(all.Parts, Part{ID: w.ID, Ops: len(w.Ops)})
+		all.Ops, all.Parts = append(all.Ops, w.Ops...), append(all.Parts, Part{ID: w.ID, Answered: w.Answered, Ops: len(w.Ops)})
 	}
 	return all
 }
@@ -157,7 +160,7 @@ func Series(writes []Write) (all Write) {
 func (w *Write) Split() []Write {
 	writes, ops := make([]Write, len(w.Parts)), w.Ops
 	for i, part := range w.Parts {
-		writes[i], ops = Write{ID: part.ID, Repeat: true, Urgent: w.Urgent, Ops: ops[:part.Ops]}, ops[part.Ops:]
+		writes[i], ops = Write{ID: part.ID, Answered: part.Answered, Repeat: true, Urgent: w.Urgent, Ops: ops[:part.Ops]}, ops[part.Ops:]
 	}
 	return writes
 }
@@ -175,6 +178,9 @@ const (
 	RequestReused // Its id belongs to a different write.
 	WrongType
 	CommandFailed // The only one of the Replies says why.
+	// OutcomeDropped answers a late duplicate of a write that was logged, and whose sender has since reported it as Answered.
+	// Unlike the others, it does not say that nothing changed.
+	OutcomeDropped
 )
 
 // Outcome is what a write's caller is told, the first time and on any repeat.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -182,21 +183,31 @@ func (r *Request) walk(c *codec) {
 	}
 }
 
-func (c *codec) requestID(v *shard.RequestID) {
-	id := v[:]
-	if c.bytes(&id); c.decoding {
-		*v = shard.RequestID{}
-		copy(v[:], id)
+// requestID walks a string of bytes that has the id, and behind it any Answered. Release 6e8a7280 passes over that.
+func (c *codec) requestID(id *shard.RequestID, answered *shard.Answered) {
+	if !c.decoding {
+		var room [len(id) + binary.MaxVarintLen64]byte
+		field := append(room[:0], id[:]...)
+		if *answered != 0 {
+			field = binary.AppendUvarint(field, uint64(*answered))
+		}
+		c.buf = append(append(c.buf, byte(len(field))), field...)
+		return
 	}
+	var field []byte
+	c.bytes(&field)
+	*id = shard.RequestID{}
+	n, _ := binary.Uvarint(field[copy(id[:], field):])
+	*answered = shard.Answered(n)
 }
 
 func (c *codec) write(w *shard.Write) {
-	c.requestID(&w.ID)
+	c.requestID(&w.ID, &w.Answered)
 	c.flag(&w.Repeat)
 	c.flag(&w.Urgent)
 	list(c, &w.Parts, shard.MaxBatchKeys)
 	for i := range w.Parts {
-		c.requestID(&w.Parts[i].ID)
+		c.requestID(&w.Parts[i].ID, &w.Parts[i].Answered)
 		number(c, &w.Parts[i].Ops)
 	}
 	list(c, &w.Ops, shard.MaxBatchKeys)

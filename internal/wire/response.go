@@ -197,6 +197,8 @@ func Explain(o shard.Outcome) *Refusal {
 		return Refuse(Invalid, "increment or decrement would overflow")
 	case shard.RequestReused:
 		return Refuse(Invalid, "this ID was used for a different write, so nothing was written; give each write its own")
+	case shard.OutcomeDropped:
+		return Refuse(Unknown, "the write had its turn earlier, and its outcome is no longer kept")
 	case shard.WrongType:
 		return new(*ErrWrongType)
 	case shard.CommandFailed:

@@ -175,5 +175,5 @@ func (k *client) writeCollections(id shard.ID) {
 			ops[i] = shard.Op{Kind: shard.OpExpire, Key: ops[i].Key, Expiry: shard.ExpiryAfter, Number: 1 + k.rng.Int64N(300)}
 		}
 	}
-	k.submit(k.cluster.newWrite(id, ops...))
+	k.submit(k.newCountedWrite(id, ops...))
 }

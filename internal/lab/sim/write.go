@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
@@ -14,6 +15,7 @@ import (
 type write struct {
 	shard.Write
 	shard    shard.ID
+	number   int
 	since    moment // No attempt was sent before.
 	doubtful int    // Attempts that were sent, and not refused for certain.
 	done     bool   // The client has its outcome, or has given up.
@@ -24,14 +26,26 @@ type write struct {
 }
 
 func (c *cluster) newWrite(id shard.ID, ops ...shard.Op) *write {
-	w := &write{shard: id, since: c.now, Write: shard.Write{Ops: ops}}
-	binary.BigEndian.PutUint64(w.ID[:], uint64(len(c.writes)+1))
+	w := &write{shard: id, number: len(c.writes) + 1, since: c.now, Write: shard.Write{Ops: ops}}
+	binary.BigEndian.PutUint64(w.ID[:], uint64(w.number))
 	c.writes[w.ID] = w
 	return w
 }
 
+// newCountedWrite is newWrite for a client that tells the shard which of its writes have ended (W2).
+func (k *client) newCountedWrite(id shard.ID, ops ...shard.Op) *write {
+	c := k.cluster
+	w := &write{shard: id, number: len(c.writes) + 1, since: c.now, Write: shard.Write{Ops: ops}}
+	k.open[id] = append(slices.DeleteFunc(k.open[id], (*write).ended), w)
+	w.ID, w.Answered = shard.CountedID(k.sender, shard.Serial(w.number)), shard.Answered(w.number-k.open[id][0].number+1)
+	c.writes[w.ID] = w
+	return w
+}
+
+func (w *write) ended() bool { return w.done || w.series != nil && w.series.done }
+
 func (w *write) String() string {
-	return fmt.Sprintf("write %d to shard %d", binary.BigEndian.Uint64(w.ID[:]), w.shard)
+	return fmt.Sprintf("write %d to shard %d", w.number, w.shard)
 }
 
 // void reports that the client may be sure that the write changed nothing: every
@@ -90,6 +104,12 @@ func (c *cluster) answered(w *write, by *node, r syncset.Result, since moment) {
 	c.truths[w.shard].checkThirdDisk(by)
 	if c.writes[w.ID] != w {
 		return // It reuses an id, and its sender judges the answer.
+	}
+	if r.Outcome.IsDropped() {
+		if !w.ended() {
+			c.failf("W2: %s has dropped the outcome of %v, for which its client still waits", by.ID, w)
+		}
+		return
 	}
 	if t := c.truths[w.shard]; !t.checkInherited(w, by, r.Position, r.Outcome.Unpack()) {
 		t.checkAnswer(w, r.Position, r.Outcome.Unpack(), since)

@@ -249,6 +249,9 @@ func (r *Router) unlock() {
 		} else if c.plan.Session != nil && result.Err.Code == wire.Behind && c.plan.Node == "" {
 			c.plan.Session.Disown(c.shard, c.after)
 		}
+		if c.request != (shard.RequestID{}) {
+			r.ids.Close(c.shard, c.request)
+		}
 		c.to.Receive(result)
 		c.recycle()
 	}

@@ -5,7 +5,7 @@ import "github.com/cascade-kv/cascade/internal/shard"
 // DefaultReceiptBytes is the default bound on a node's memory of request ids.
 const DefaultReceiptBytes = 192 << 20
 
-// receiptBudget bounds the memory of request ids and their replies, which may not be forgotten early (W2).
+// receiptBudget bounds the memory of request ids and their replies, which only their senders can release early (W2).
 // Half of it is free. Past that, writes come no faster than would fill the other half in a receipt's life.
 //
 // A node cannot refuse what it applies as a secondary. So whatever its debt, the shards that it leads
@@ -45,7 +45,7 @@ func (b *receiptBudget) add(id shard.ID, bytes int, led bool) {
 		if b.owed == nil {
 			b.owed = make(map[shard.ID]int)
 		}
-		if b.debt += bytes; led && bytes > 0 {
+		if b.debt += bytes; led && bytes != 0 {
 			b.owed[id] += bytes
 		}
 	}
@@ -68,7 +68,7 @@ func (s *Set) keepReceipt(receipt shard.Receipt) {
 	bytes := s.receipts.add(receipt, s.host.Awake())
 	if p := s.primary; p != nil {
 		reserved := min(p.reservedBytes, len(receipt.Outcome))
-		p.reservedBytes, bytes = p.reservedBytes-reserved, max(0, bytes-reserved)
+		p.reservedBytes, bytes = p.reservedBytes-reserved, bytes-reserved
 	}
 	s.node.receipts.add(s.copy.ID, bytes, s.primary != nil)
 }

@@ -30,6 +30,8 @@ type receipts struct {
 	older sieve
 	// lapses is for the receipts that hold data.
 	lapses lapses
+	// unanswered has the outcomes that may go before their ids. The buckets have shard.Dropped in their place.
+	unanswered unanswered
 }
 
 type bucket struct {
@@ -56,7 +58,7 @@ func splitID(id shard.RequestID) (shard.RequestID, int16) {
 	return id, int16(low & serialMask)
 }
 
-// add returns about how much memory the receipt takes.
+// add returns about how much more memory the index then takes, which may be less than none.
 func (r *receipts) add(receipt shard.Receipt, now shard.Instant) int {
 	r.lapses.pass(receipt.Time)
 	if receipt.Request == (shard.RequestID{}) {
@@ -70,6 +72,14 @@ func (r *receipts) add(receipt shard.Receipt, now shard.Instant) int {
 	if mark, ok := receipt.Request.Mark(); ok {
 		defer r.noteMark(mark) // An empty bucket cannot be searched.
 	}
+	before := r.unanswered.bytes
+	if r.unanswered.add(&receipt) {
+		receipt.Outcome = shard.Dropped
+	}
+	return b.add(&receipt) + r.unanswered.bytes - before
+}
+
+func (b *bucket) add(receipt *shard.Receipt) (bytes int) {
 	key, serial := splitID(receipt.Request)
 	newest, continues := b.runs.put(key)
 	last := *newest
@@ -104,7 +114,13 @@ func (r *receipts) bucketFor(receipt shard.Receipt) *bucket {
 }
 
 func (r *receipts) forget(now shard.LogTime) {
+	before := len(r.buckets)
 	r.buckets = slices.DeleteFunc(r.buckets, func(b bucket) bool { return now > b.start+bucketSpan+shard.RequestMemory })
+	if len(r.buckets) == 0 {
+		r.unanswered = unanswered{}
+	} else if len(r.buckets) < before {
+		r.unanswered.forgetBefore(r.buckets[0].first)
+	}
 }
 
 // age drops what has grown old on a shard that takes no writes, whose log time
@@ -116,7 +132,7 @@ func (r *receipts) age(now shard.Instant) (bytes int) {
 	for _, b := range r.buckets {
 		bytes += b.runs.bytes() + cap(b.records) + len(b.watches)*openWatchBytes
 	}
-	return bytes + r.older.bytes()
+	return bytes + r.older.bytes() + r.unanswered.bytes
 }
 
 // find returns a request's position and outcome, or the zero Receipt.
@@ -130,7 +146,11 @@ func (r *receipts) find(id shard.RequestID) shard.Receipt {
 			length, n := binary.Uvarint(b.records[at.offset:])
 			record := b.records[int(at.offset)+n:]
 			if at.serial == serial {
-				return shard.Receipt{Position: b.first + shard.Position(at.position), Outcome: record[:length]}
+				found := shard.Receipt{Position: b.first + shard.Position(at.position), Outcome: record[:length]}
+				if found.Outcome.IsDropped() {
+					found.Outcome = r.unanswered.find(id.Sender(), found.Position)
+				}
+				return found
 			}
 			more = at.stepBack(record[length:])
 		}

@@ -229,6 +229,9 @@ func (p *primary) evaluate(w *shard.Write) waiter {
 		return waiter{position: last, outcome: outcome.Pack(), unlogged: true}
 	}
 	draft := shard.Draft{Request: w.ID, Outcome: outcome.Pack(), Effects: effects}
+	if p.host.Level >= shard.Level5 {
+		draft.Answered = w.Answered
+	}
 	// Only an id that a caller chose can be used twice, and such a write is always a Repeat.
 	if w.Repeat && !p.receipts.counted(w.ID) {
 		draft.Outcome = draft.Outcome.WithFingerprint(shard.FingerprintOf(w.Ops))

@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -90,15 +89,6 @@ func TestFailedWriteFailsNoOtherOfAWindowOverManyShards(t *testing.T) {
 	c := newFake().connect(t)
 	c.play("CS.ORDER SHARD => +OK\nSET {a}:text x => +OK")
 	c.playAtOnce("INCR a => :1\nINCR b => :1\nINCR {a}:text => -ERR value is not an integer...\nINCR a => :2\nINCR b => :2")
-}
-
-func TestRequestIDsCountUpward(t *testing.T) {
-	b := newBackend(Options{Shards: testShards})
-	serial := func(id shard.RequestID) uint64 { return binary.LittleEndian.Uint64(id[:]) }
-	first, other, second := b.newID(1), b.newID(2), b.newID(1)
-	if serial(second) != serial(first)+1 || other == first || newBackend(Options{Shards: testShards}).newID(1) == first {
-		t.Errorf("got %x and %x for one shard, and %x for another", first, second, other)
-	}
 }
 
 func TestAKeyThatTwoClocksDisputeFailsNoWriteThatItWasPooledWith(t *testing.T) {

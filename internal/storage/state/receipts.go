@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -39,14 +40,58 @@ func (t *table) remember(r shard.Receipt) {
 	if r.Request == (shard.RequestID{}) {
 		return
 	}
+	t.noteAnswered(&r)
 	if len(t.receipts) == 0 || len(t.receipts[len(t.receipts)-1].packed) >= receiptChunkBytes {
 		t.receipts = append(t.receipts, receiptChunk{})
 	}
 	c := &t.receipts[len(t.receipts)-1]
-	packed := binary.AppendUvarint(append(c.packed, r.Request[:]...), uint64(r.Position))
-	packed = appendBytes(binary.AppendUvarint(packed, uint64(r.Time)), r.Outcome)
+	packed := appendReceipt(c.packed, &r)
 	t.bytes += int64(cap(packed) - cap(c.packed))
 	*c = receiptChunk{packed, max(c.lastTime, r.Time), r.Position}
+}
+
+func appendReceipt(packed []byte, r *shard.Receipt) []byte {
+	packed = binary.AppendUvarint(append(packed, r.Request[:]...), uint64(r.Position))
+	return appendBytes(binary.AppendUvarint(packed, uint64(r.Time)), r.Outcome)
+}
+
+// answeredSerials has the senders that have a large outcome in a table, and how far each needs its outcomes
+// no more. Those are left out whenever the table's receipts are read, so they never reach the disk.
+type answeredSerials map[shard.Sender]shard.Serial
+
+func (t *table) noteAnswered(r *shard.Receipt) {
+	const senderBytes = 32
+	if r.Answered == 0 {
+		return
+	}
+	sender := r.Request.Sender()
+	serial, listed := t.answered[sender]
+	if !listed && !r.Outcome.Droppable() {
+		return
+	}
+	if t.answered == nil {
+		t.answered = answeredSerials{}
+	}
+	if !listed {
+		t.bytes += senderBytes
+	}
+	t.answered[sender] = max(serial, r.AnsweredUpTo())
+}
+
+// drop returns a table's chunk without the outcomes that have been answered.
+func (a answeredSerials) drop(packed []byte) (kept []byte) {
+	if len(a) == 0 {
+		return packed
+	}
+	for r := (reader{rest: packed}); len(r.rest) > 0; {
+		receipt := r.receipt()
+		serial, listed := a[receipt.Request.Sender()]
+		if listed && receipt.Request.Serial() <= serial && receipt.Outcome.Droppable() {
+			receipt.Outcome = shard.Dropped
+		}
+		kept = appendReceipt(kept, &receipt)
+	}
+	return kept
 }
 
 func (r *reader) receipt() (receipt shard.Receipt) {
@@ -125,9 +170,11 @@ func (s *Store) walkReceipts(id shard.ID, last shard.Receipt, visit func(packed 
 	sh.mu.RLock()
 	oldest := max(oldestReceipt(sh.time), last.Time)
 	var chunks []receiptChunk // They only grow, so what is seen here stays as it is.
+	answered := answeredSerials{}
 	for _, t := range [...]*table{sh.frozen, sh.active} {
 		if t != nil {
 			chunks = append(chunks, t.receipts...)
+			maps.Copy(answered, t.answered)
 		}
 	}
 	it, err := s.disk.readSpan(sh.pinned, appendReceiptKey(nil, id, oldest, 0), appendSection(nil, id, receiptSection+1))
@@ -141,7 +188,7 @@ func (s *Store) walkReceipts(id shard.ID, last shard.Receipt, visit func(packed 
 	}
 	for i := 0; i < len(chunks) && err == nil && wanted; i++ {
 		if chunks[i].lastPosition > last.Position {
-			wanted, err = visit(chunks[i].packed, oldest)
+			wanted, err = visit(answered.drop(chunks[i].packed), oldest)
 		}
 	}
 	return it.finish(err)
@@ -180,7 +227,8 @@ func (s *Store) receiptChanges(f *frozenShard) ([]change, error) {
 	}
 	for _, c := range f.table.receipts {
 		if c.lastTime >= oldest {
-			changes = append(changes, change{key: appendReceiptKey(nil, f.sh.id, c.lastTime, c.lastPosition), value: withoutOldData(c.packed, oldest)})
+			kept := withoutOldData(f.table.answered.drop(c.packed), oldest)
+			changes = append(changes, change{key: appendReceiptKey(nil, f.sh.id, c.lastTime, c.lastPosition), value: kept})
 		}
 	}
 	return changes, it.finish(nil)

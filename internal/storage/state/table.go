@@ -68,6 +68,7 @@ type table struct {
 
 	order    keyOrder
 	receipts []receiptChunk
+	answered answeredSerials
 	expiries expiryHeap // Not read by a flush, so Expired may reorder it even when frozen.
 }
 

@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/syncset"
+)
+
+// attemptOnce sends a write to the present primary, and returns its answer.
+func (s *story) attemptOnce(t *testing.T, w *write) (result syncset.Result) {
+	t.Helper()
+	answered := false
+	s.attempt(w, s.named("primary")[0], localDelay, func(r syncset.Result) { result, answered = r, true })
+	if !s.await(time.Second, localDelay, func() bool { return answered }) || result.Refusal != nil {
+		t.Fatalf("%v has no outcome: %v", w, result.Refusal)
+	}
+	return result
+}
+
+func TestAnAnsweredPopIsNotAppliedAgainAndAnOpenOneKeepsItsReply(t *testing.T) {
+	s := beginStory(t, "nodes=4")
+	k := s.newClient(s.nodes[0].Region)
+	s.attemptOnce(t, s.newWrite(0, commandOp("zadd z 1 a"), commandOp("zadd z 2 b"), commandOp("zadd z 3 c")))
+	answered := k.newCountedWrite(0, commandOp("zpopmax z"))
+	first := s.attemptOnce(t, answered)
+	answered.done = true
+	open := k.newCountedWrite(0, commandOp("zpopmax z"))
+	second := s.attemptOnce(t, open)
+	s.attemptOnce(t, k.newCountedWrite(0, commandOp("zadd z 0 d")))
+	for range 2 {
+		s.advance(time.Second)
+		if late := s.attemptOnce(t, answered); late.Position != first.Position || !late.Outcome.IsDropped() {
+			t.Errorf("the late duplicate got %v at %d", late.Outcome.Unpack(), late.Position)
+		}
+		if repeat := s.attemptOnce(t, open); repeat.Position != second.Position || !bytes.Equal(repeat.Outcome, second.Outcome) {
+			t.Errorf("the repeat got %v at %d", repeat.Outcome.Unpack(), repeat.Position)
+		}
+		s.play([]string{"restart", "primary"}, nil)
+		s.advance(5 * time.Second)
+	}
+}
