@@ -97,10 +97,11 @@ func TestLargeRepliesInFlightStopNoOtherShardsWrites(t *testing.T) {
 	noError(t, err)
 	var clients sync.WaitGroup
 	var committed atomic.Int32
-	for range 10 {
+	for client := range 10 {
 		clients.Go(func() {
-			for range 6 {
-				if _, err := c.Batch(t.Context(), cascade.HIncrByOp("{h}counts", "views", 1), cascade.CommandOp([]string{"HGET", "{h}pages", "home"})); err == nil {
+			for call := range 6 {
+				named := cascade.RequestID(fmt.Sprint(client, ":", call)) // So its reply is kept.
+				if _, err := c.Batch(t.Context(), cascade.HIncrByOp("{h}counts", "views", 1, named), cascade.CommandOp([]string{"HGET", "{h}pages", "home"})); err == nil {
 					committed.Add(1)
 				}
 			}
@@ -112,4 +113,24 @@ func TestLargeRepliesInFlightStopNoOtherShardsWrites(t *testing.T) {
 	}
 	_, err = c.Put(t.Context(), keyOutside("{h}"), nil)
 	noError(t, err)
+}
+
+func TestPoppedMembersDoNotFillTheMemoryForRequestIDs(t *testing.T) {
+	const memory, memberBytes, members = 128 << 20, 1000, 400
+	const pops = memory / 4 / (members * memberBytes) // Half of them would fit.
+	t.Parallel()
+	c, ctx := startLarge(t, largeShards, memory), t.Context()
+	db := redis.NewClient(&redis.Options{Addr: c.Cluster.Nodes[0].RESP, MaxRetries: -1, ReadTimeout: time.Minute})
+	defer db.Close()
+	queued := make([]redis.Z, members)
+	for i := range queued {
+		queued[i].Member = fmt.Sprintf("%0*d", memberBytes, i)
+	}
+	for range pops {
+		noError(t, db.ZAdd(ctx, "queue", queued...).Err())
+		noError(t, db.ZPopMin(ctx, "queue", members).Err())
+		noError(t, db.ZAdd(ctx, "queue", queued...).Err())
+		_, err := c.Batch(ctx, cascade.CommandOp([]string{"ZPOPMIN", "queue", fmt.Sprint(members)}))
+		noError(t, err)
+	}
 }
