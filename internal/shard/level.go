@@ -14,6 +14,8 @@ const (
 
 	// NewestLevel is the highest that this program supports.
 	NewestLevel Level = iota
+	// OldestLevel is the lowest at which this program serves. No rule has a form for those before it.
+	OldestLevel = Level4
 )
 
 // Levels is how far a cluster has come, as far as someone knows. Neither number ever falls.

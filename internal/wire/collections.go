@@ -2,7 +2,6 @@ package wire
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -66,40 +65,6 @@ var ErrWrongType = Refuse(WrongType, "Operation against a key holding the wrong 
 
 // ErrNoCollections refuses them during an upgrade.
 var ErrNoCollections = Refuse(Invalid, "hashes, sets and sorted sets need feature level %d; `cascade status` says what the cluster waits for", shard.Level3)
-
-var errOldClient = Refuse(Invalid, "WRONGTYPE a key holds a hash, a set or a sorted set, which this client is too old to read")
-
-// Suit makes an answer fit a client of some version. One before V5 would take a collection for a
-// string. So its read of one is refused, and so is a page of its feed that changes one.
-func (r *Response) Suit(v Version) *Response {
-	switch {
-	case v >= V5:
-	case r.hasCollections() || r.Verb == Follow && slices.ContainsFunc(r.Entries, putsCollection):
-		r.Refusal = *errOldClient
-	case r.Verb == Follow:
-		r.Entries = slices.Clone(r.Entries)
-		for i, entry := range r.Entries {
-			r.Entries[i] = onlyRows(entry)
-		}
-	}
-	return r
-}
-
-// putsCollection covers every change of a collection but its deletion, which looks like a string's.
-func putsCollection(entry shard.Entry) bool {
-	for e := range entry.Effects() {
-		if e.Type.IsCollection() {
-			return true
-		}
-	}
-	return false
-}
-
-// onlyRows drops what no feed shows: messages, and the elements of a collection that is gone.
-func onlyRows(entry shard.Entry) shard.Entry {
-	kept := slices.DeleteFunc(slices.Collect(entry.Effects()), func(e shard.Effect) bool { return e.Kind > shard.DeleteTag })
-	return shard.Draft{Epoch: entry.Epoch, Effects: kept}.After(shard.Point{Position: entry.Position - 1})
-}
 
 func (r *Request) checkQueries() *Refusal {
 	size := 0

@@ -5,13 +5,9 @@ import "fmt"
 // Version numbers the encoding of everything in this package.
 type Version uint16
 
-// The versions. Each only adds to the one before: an older verb or kind of message
-// keeps its encoding, and a newer one is sent only to an end that speaks it.
-const (
-	V3 Version = iota + 3
-	V4
-	V5
-)
+// V5 is the version of every release from c8817e44 on. What is new since then waits for a feature level instead:
+// the cluster's between nodes, and the one in the other end's greeting on a client's connection.
+const V5 Version = 5
 
 // Versions is every Version from Oldest to Newest.
 type Versions struct {
@@ -21,7 +17,7 @@ type Versions struct {
 
 // Spoken returns the versions that this program speaks. A release keeps the newest
 // version of the release before it, so that nodes can be upgraded one at a time.
-func Spoken() Versions { return Versions{Oldest: V3, Newest: V5} }
+func Spoken() Versions { return Versions{Oldest: V5, Newest: V5} }
 
 // Has reports whether v is one of the versions.
 func (r Versions) Has(v Version) bool { return r.Oldest <= v && v <= r.Newest }

@@ -260,10 +260,10 @@ func FuzzResponse(f *testing.F) {
 }
 
 func TestReleasedKindsKeepTheirNumbers(t *testing.T) {
-	if got := kinds[reflect.TypeOf(&Deposition{})]; got != kindsOfV3-1 {
+	if got := kinds[reflect.TypeOf(&Deposition{})]; got != 32 {
 		t.Errorf("Deposition is kind %d", got)
 	}
-	if got := kinds[reflect.TypeOf(&WantChanges{})]; got != kindsOfV4-1 {
+	if got := kinds[reflect.TypeOf(&WantChanges{})]; got != 39 {
 		t.Errorf("WantChanges is kind %d", got)
 	}
 }

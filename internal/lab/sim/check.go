@@ -78,7 +78,7 @@ func (t *truth) checkProposal(p *process, next shard.Config) {
 	switch {
 	case !listed || next.Primary() != self || next.Generation != old.Generation && !renews:
 		c.failf("S1: %v proposed %+v after %+v", self, next, old)
-	case next.Epoch != old.Epoch+1 && (next.Epoch != old.Epoch+2 || adds || p.heard == 0 || p.node.level() < shard.Level4):
+	case next.Epoch != old.Epoch+1 && (next.Epoch != old.Epoch+2 || adds || p.heard == 0):
 		c.failf("S10: %v proposed %+v after %+v, and may skip no epoch", self, next, old)
 	case len(next.Members) < shard.MinSet || len(next.Members) > shard.FullSet || len(slices.Compact(slices.Clone(nodes))) < len(next.Members):
 		c.failf("S1: %v proposed the members %v", self, next.Members)

@@ -72,10 +72,9 @@ func TestS10AnIntentThatLedToASwapIsNotWithdrawn(t *testing.T) {
 	}
 }
 
-// tellOfAForgottenWin is tell for a story in which b has won epoch 2. Below level 4 the others wait, and from then on they skip it.
+// tellOfAForgottenWin is tell for a story in which b has won epoch 2. The others skip that epoch.
 func tellOfAForgottenWin(t *testing.T, story string) {
 	t.Helper()
-	tell(t, "cluster nodes=6 level=3"+story+"during 8s epoch=2 primary=b")
 	playSeeds(t, "cluster nodes=6"+story+"within 5s epoch=3 primary=c \n within 3s writable=yes")
 }
 

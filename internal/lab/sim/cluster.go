@@ -72,7 +72,6 @@ func newCluster(seed Seed, s shape, trace io.Writer) (*cluster, error) {
 	}
 	for _, place := range layout.Nodes {
 		n := newNode(c, place)
-		n.oldWire = s.mixedWire && n.index%2 == 1
 		c.nodes, c.byID[place.ID] = append(c.nodes, n), n
 	}
 	c.network.connect()

@@ -116,7 +116,7 @@ func TestS13AFollowerThatHasSeenMoreThanAPollSaysSo(t *testing.T) {
 func TestS13ACommitThatFollowersLackGoesToTheStore(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds {
-		c, err := newCluster(seed, shape{nodes: 8, shards: 2, mixedWire: seed%2 == 0}, nil)
+		c, err := newCluster(seed, shape{nodes: 8, shards: 2}, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -17,15 +17,6 @@ func TestS7ATakeoverBringsItsRecruits(t *testing.T) {
 	}
 }
 
-func TestS7ATakeoverAddsNobodyBeforeLevel2(t *testing.T) {
-	tell(t, `
-		cluster nodes=6 regions=2 level=1
-		kill a
-		within 2s primary=b writable=yes
-		expect epoch=3
-	`)
-}
-
 func TestS7ASlowPrimaryGoesOnWhileATakeoverWithARecruitMayLand(t *testing.T) {
 	tell(t, `
 		cluster nodes=4 regions=2

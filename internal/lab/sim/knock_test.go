@@ -29,12 +29,3 @@ func TestNoOtherFaultPassesForHeldLanes(t *testing.T) {
 		})
 	}
 }
-
-func TestNoLaneIsTriedBelowFeatureLevel4(t *testing.T) {
-	tell(t, `
-		cluster nodes=4 level=3
-		try-lanes
-		hold-live f1 *
-		during 8s f1.held=no
-	`)
-}

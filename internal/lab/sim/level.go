@@ -23,7 +23,7 @@ func (n *node) learnLevel() {
 // firstLevel starts a quarter of the random runs at the level that an upgrade starts from.
 func firstLevel(seed Seed) int {
 	if seed%4 == 3 {
-		return int(shard.Level1)
+		return int(shard.OldestLevel)
 	}
 	return int(shard.NewestLevel)
 }

@@ -4,14 +4,14 @@ import "testing"
 
 func TestNodesLearnOfALevelAtDifferentTimesAndKeepIt(t *testing.T) {
 	tell(t, `
-		cluster nodes=5 level=1
+		cluster nodes=5 level=4
 		load 10ms
 		advance 1s
-		expect *.level=1
+		expect *.level=4
 		kill f2
 		raise-level a f2
 		advance 1s
-		expect a.level=5 b,c,f1.level=1
+		expect a.level=5 b,c,f1.level=4
 		restart a
 		start f2
 		raise-level b c f1

@@ -119,14 +119,6 @@ func (c *cluster) delay(from, to shard.Region) time.Duration {
 
 func (w *network) link(from, to *node) *link { return w.links[from.index][to.index] }
 
-// Version implements peer.Network.
-func (p *process) Version(with shard.NodeID) wire.Version {
-	if other := p.cluster.byID[with]; p.node.oldWire || other != nil && other.oldWire {
-		return wire.Spoken().Oldest
-	}
-	return wire.Spoken().Newest
-}
-
 // Backlog implements peer.Network.
 func (p *process) Backlog(to shard.NodeID, lane wire.Lane) int {
 	return max(0, p.cluster.network.link(p.node, p.cluster.byID[to]).lanes[lane].unread-socketBytes)
@@ -198,7 +190,7 @@ func (l *link) filter(frame []byte) []byte {
 	return kept.Take()
 }
 
-// kindOf names a message. It has one name in every version and at every level.
+// kindOf names a message. Its longer forms have the same name.
 func kindOf(m wire.Message) string {
 	return strings.TrimPrefix(strings.TrimPrefix(reflect.TypeOf(m).Elem().Name(), "Dated"), "Full")
 }

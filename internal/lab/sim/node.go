@@ -28,7 +28,6 @@ type node struct {
 	wallSkew   time.Duration
 	signs      signs
 	storeCut   bool // It cannot reach the control store.
-	oldWire    bool // It speaks only the oldest version.
 	storeDeaf  bool // The store hears it, and it gets no answer.
 
 	learnedLevel shard.Level // See node.level.

@@ -85,7 +85,6 @@ func randomShape(rng *rand.Rand) shape {
 	}
 	s.groups = pick(rng, 1, 1, max(1, s.nodes/4))
 	s.localSync = s.nodes/s.groups >= shard.FullSet*s.regions && rng.IntN(3) == 0
-	s.mixedWire = rng.IntN(4) == 0
 	return s
 }
 

@@ -12,9 +12,8 @@ import (
 // shape is the size of a cluster. Zero fields mean one of each, and the default fan-out.
 type shape struct {
 	nodes, regions, shards, groups, fanout, syncSets int
-	hosts                                            int  // In each region. Zero gives each node its own.
-	level                                            int  // The feature level at the start. Zero means the newest.
-	mixedWire                                        bool // Every second node speaks only the oldest version.
+	hosts                                            int // In each region. Zero gives each node its own.
+	level                                            int // The feature level at the start. Zero means the newest.
 	localSync                                        bool
 	homes                                            []shard.Region
 }

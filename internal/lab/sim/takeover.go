@@ -45,7 +45,7 @@ func (p *process) retireLayout() {
 func (p *process) checkTakeover(old, next shard.Config) {
 	c, t, self := p.cluster, p.cluster.truths[next.Shard], p.core.Self()
 	switch {
-	case !old.Has(self) || p.core.Level() < shard.Level2 || !p.hasCauseToEnlist(old):
+	case !old.Has(self) || !p.hasCauseToEnlist(old):
 		c.failf("S7: %v added a member while taking over: %v after %v", self, next.Members, old.Members)
 	case c.store.config(t.id).Epoch == old.Epoch && slices.ContainsFunc(next.Secondaries(), t.lacksCommit):
 		c.failf("S7: %v added a member whose disk lacks a commit while taking over: %v after %v", self, next.Members, old.Members)

@@ -89,9 +89,6 @@ type Conn struct {
 // NewConn frames a connection whose handshake is over.
 func NewConn(nc net.Conn) *Conn { return &Conn{socket: newSocket(nc), limit: wire.MaxFrameBytes} }
 
-// Version returns the wire version that the handshake chose.
-func (c *Conn) Version() wire.Version { return c.welcome.Version }
-
 // RemoteAddr returns the address of the other end.
 func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 

@@ -54,7 +54,7 @@ func (g Gateway) Serve(nc net.Conn, first []byte, serve func(*Conn, Hello), ende
 	}
 	_ = nc.SetDeadline(time.Time{})
 	c, token := NewConn(nc), hello.Token
-	c.welcome.Version, hello.Token = hello.Version, ""
+	hello.Token = ""
 	c.Defer(ended)
 	c.Defer(func() { c.Close() })
 	if g.Callers != nil {

@@ -48,28 +48,6 @@ func TestClientIsWelcomedOrToldWhyNot(t *testing.T) {
 	exchange(t, n.start("b", "east"), node, wire.Control) // Clients do not crowd out peers.
 }
 
-func TestAProgramThatKnowsNoHomesTakesNoBackupOfThem(t *testing.T) {
-	for _, homes := range []bool{false, true} {
-		node := newTestNet(t).start("a", "east", func(o *Options) {
-			o.Stream, o.HasHomes = func(net.Conn, shard.NodeID) {}, func() bool { return homes }
-		})
-		for hello, refused := range map[Hello]bool{
-			{Kind: KindBackup}:                           homes,
-			{Kind: KindBackup, Level: shard.NewestLevel}: false,
-			{Kind: KindClient}:                           false,
-		} {
-			nc, err := net.Dial("tcp", node.addr)
-			must(t, err)
-			hello.Speaks = wire.Spoken()
-			must(t, writeGreeting(nc, hello))
-			_, err = readWelcome(nc)
-			if nc.Close(); (err != nil) != refused || refused && !strings.Contains(err.Error(), "refused: NOPERM this program is too old") {
-				t.Errorf("with homes %v, a %s of level %d got %v", homes, hello.Kind, hello.Level, err)
-			}
-		}
-	}
-}
-
 func TestTheHighestCommonVersionIsChosen(t *testing.T) {
 	n := newTestNet(t)
 	n.tuning.speaks = wire.Versions{Oldest: 3, Newest: 5}

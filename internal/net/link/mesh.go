@@ -54,7 +54,6 @@ type Options struct {
 	Redis       *Guests               // Takes the connections that speak the Redis protocol.
 	TimeOfDay   func() shard.WallTime // What clients are told.
 	Needs       func() shard.Level    // The feature level that other nodes must support.
-	HasHomes    func() bool           // If so, a program that knows none may take no backup.
 	MaxClients  int
 	Door        *Door             // Takes the place of Listener, if the port was open before there could be a Mesh.
 	Handshakes  *admit.Handshakes // Paces the line, and other clients' TLS handshakes.
@@ -91,8 +90,6 @@ type Mesh struct {
 type peer struct {
 	out [wire.Lanes]outLane
 	in  [wire.Lanes]inLane
-
-	version atomic.Uint32 // The wire.Version of the latest connection.
 }
 
 // NewMesh starts accepting connections.
@@ -143,12 +140,6 @@ func (m *Mesh) Send(to shard.NodeID, lane wire.Lane, frame []byte) {
 
 // Backlog returns the bytes of a lane that wait for the network.
 func (m *Mesh) Backlog(to shard.NodeID, lane wire.Lane) int { return m.peer(to).out[lane].backlog() }
-
-// Version returns the wire version of the latest connection to or from a peer, or zero
-// if there has been none.
-func (m *Mesh) Version(with shard.NodeID) wire.Version {
-	return wire.Version(m.peer(with).version.Load())
-}
 
 // DialStream opens a byte stream to a peer's Options.Stream. The caller closes it.
 func (m *Mesh) DialStream(ctx context.Context, to shard.NodeID) (net.Conn, error) {

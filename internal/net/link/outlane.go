@@ -149,7 +149,6 @@ func (l *outLane) connect() {
 		s.close()
 	default:
 		l.session, l.narrow, l.backoff = s, start, 0
-		l.peer.version.Store(uint32(s.conns[0].Version()))
 		l.idle = time.AfterFunc(l.mesh.tuning.idleAfter, func() { l.closeIfIdle(s) })
 		l.watchAll(s, s.conns)
 	}

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -11,10 +10,5 @@ func (c *Core) SetDisk(disk wire.DiskStatus) { c.host.Disk = disk }
 // FinishCopies says whether half-built copies must go on despite a pause of the planner, to hear of what has been deleted.
 func (c *Core) FinishCopies(must bool) { c.trees.FinishCopies(must) }
 
-// SetContention takes the newest measurement of its processors. Before Level4 some nodes could not
-// read it, and would pass for having empty machines.
-func (c *Core) SetContention(by wire.Contention) {
-	if c.host.Contention = by; c.host.Level < shard.Level4 {
-		c.host.Contention = 0
-	}
-}
+// SetContention takes the newest measurement of its processors.
+func (c *Core) SetContention(by wire.Contention) { c.host.Contention = by }

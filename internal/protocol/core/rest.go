@@ -77,7 +77,7 @@ func (c *Core) tickCopy(u *unit) {
 	}
 	u.set.Tick()
 	u.branch.Tick()
-	if u.guards == nil && c.host.Level >= shard.Level2 && u.set.Appoint() {
+	if u.guards == nil && u.set.Appoint() {
 		c.pitch(u, true)
 	}
 }

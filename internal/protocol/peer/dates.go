@@ -43,7 +43,7 @@ func (p *Peer) noticeStop(read shard.Instant) {
 
 // sendPong also tells of the last stop that this node has found.
 func (p *Peer) sendPong(m wire.Pong) {
-	if stoppedAt := p.table.local.StoppedAt; stoppedAt != 0 && p.Version() >= wire.V4 {
+	if stoppedAt := p.table.local.StoppedAt; stoppedAt != 0 {
 		p.Send(wire.Control, 0, &wire.DatedPong{Pong: m, StoppedAt: stoppedAt})
 	} else {
 		p.Send(wire.Control, 0, new(m))

@@ -22,7 +22,7 @@ type knocking struct {
 // seldom opens a connection. After a miss it tries a second too, since the first may be at fault.
 func (t *Table) Knock() {
 	k, local := &t.knocking, t.local
-	if local.Level < shard.Level4 || local.Now.Sub(k.at) < knockEvery {
+	if local.Now.Sub(k.at) < knockEvery {
 		return
 	}
 	if k.at = local.Now; k.usual == nil || !k.usual.Answers(forgetAfter) {

@@ -24,7 +24,6 @@ type Peer struct {
 	Step    walltime.Step
 
 	table   *Table
-	version wire.Version // Zero if the network must be asked again.
 	frames  [wire.Lanes]wire.Encoder
 	queued  bool
 	leaving bool // The boot that was last heard has said that it is shutting down.
@@ -53,23 +52,8 @@ type backlog struct {
 // Member returns the run of the peer that was last heard.
 func (p *Peer) Member() shard.Member { return shard.Member{Node: p.ID, Boot: p.Boot} }
 
-// Version returns the wire version in use with the peer, or zero before any connection.
-func (p *Peer) Version() wire.Version {
-	if p.version == 0 {
-		p.version = p.table.network.Version(p.ID)
-	}
-	return p.version
-}
-
-// Send queues a message until the table's Flush. It keeps no reference to m. A message
-// that the peer is not known to understand is lost.
+// Send queues a message until the table's Flush. It keeps no reference to m.
 func (p *Peer) Send(lane wire.Lane, id shard.ID, m wire.Message) {
-	if v := p.Version(); v < wire.Spoken().Newest && wire.Since(m) > max(v, wire.Spoken().Oldest) {
-		if v == 0 {
-			p.Ping() // Makes the connection that will tell.
-		}
-		return
-	}
 	p.frames[lane].Add(p.table.local.Self.Boot, id, m)
 	if p.frames[lane].Len() >= wire.FullFrameBytes {
 		p.flush(lane)
@@ -102,7 +86,7 @@ func (p *Peer) Heard(boot shard.BootID) {
 	if boot != p.Boot {
 		p.Boot, p.clock, p.leaving, p.downAt = boot, freshness.Clock{}, false, 0
 		p.Lookout, p.stoppedAt = freshness.Lookout{}, 0
-		p.version, p.history, p.busy = 0, freshness.History{}, false
+		p.history, p.busy = freshness.History{}, false
 	}
 }
 

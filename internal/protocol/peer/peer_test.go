@@ -32,8 +32,6 @@ func (e *end) Send(_ shard.NodeID, _ wire.Lane, frame []byte) {
 
 func (*end) Backlog(shard.NodeID, wire.Lane) int { return 0 }
 
-func (*end) Version(shard.NodeID) wire.Version { return wire.Spoken().Newest }
-
 func (e *end) deliver(to *end) {
 	e.table.Flush()
 	for _, frame := range e.frames {

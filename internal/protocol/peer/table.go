@@ -16,9 +16,6 @@ type Network interface {
 	Send(to shard.NodeID, lane wire.Lane, frame []byte)
 	// Backlog returns the bytes that were sent and still wait on this node.
 	Backlog(to shard.NodeID, lane wire.Lane) int
-	// Version returns the wire version of the latest connection to or from a node,
-	// or zero if there has been none.
-	Version(with shard.NodeID) wire.Version
 }
 
 // Local is what the table needs to know of its own node. Its owner keeps it

@@ -19,7 +19,7 @@ type hearing struct {
 func (p *Peer) tellSilence() {
 	local := p.table.local
 	p.pingsSinceHeard++
-	if p.joined && local.Level >= shard.Level4 && p.pingsSinceHeard > unheardPings && local.Now.Sub(p.HeardAt) > outageAfter {
+	if p.joined && p.pingsSinceHeard > unheardPings && local.Now.Sub(p.HeardAt) > outageAfter {
 		p.Send(wire.Control, 0, &wire.Silence{Until: local.Now})
 	}
 }

@@ -31,7 +31,7 @@ func (s *Set) awayAt() shard.Instant { return s.host.AwayAt[s.host.Self.Boot] }
 // unconfirmed reports that this run was away, and that nothing since has shown its config to be the last.
 func (s *Set) unconfirmed() bool {
 	at, c := s.awayAt(), &s.confirmation
-	return at != 0 && at > s.copy.Anchor() && (c.awayAt != at || !c.confirmed) && s.host.Level >= shard.Level4
+	return at != 0 && at > s.copy.Anchor() && (c.awayAt != at || !c.confirmed)
 }
 
 // Withholds reports that a member may answer no round.

@@ -26,8 +26,6 @@ func (s *Set) Unbroken() bool {
 // firstHand reports that a member has spoken since the store's restart, and knew all that the listed run did.
 func (s *Set) firstHand(m shard.Member, vouches shard.Vouches) bool {
 	switch {
-	case s.host.Level < shard.Level4: // The vouches of an earlier release name no run.
-		return s.recovery == nil || s.provesWhole()
 	case slices.Contains(vouches.Nodes, m.Node) && (m.Boot == shard.NoBoot || slices.Contains(vouches.Runs, m)):
 		return true
 	case m.Node != s.host.Self.Node:

@@ -23,11 +23,11 @@ type enlistment struct {
 func (l loss) gone() bool { return l != notLost && l != shardSilent && l != primarySluggish }
 
 // mayEnlist reports that this log is all of the present primary's line, so that it can cut nothing which a joiner
-// has acknowledged to that one. Before Level2, a rebuild of the control store might not ask a secondary's joiners.
+// has acknowledged to that one.
 // In one region a second swap costs less than the joiner's fsync may, unless the cohort is large or this node is busy.
 func (s *Set) mayEnlist() bool {
 	c := s.copy
-	return s.host.Level >= shard.Level2 && s.leader.epoch == c.Config().Epoch && s.leader.matched == c.Last() && c.InGeneration() &&
+	return s.leader.epoch == c.Config().Epoch && s.leader.matched == c.Last() && c.InGeneration() &&
 		(s.cohort.large() || s.host.Peers.Busy() || !s.host.Layout.InOneRegion(shard.Nodes(c.Config().Members)))
 }
 

@@ -138,12 +138,8 @@ func (x *panel) poll(now shard.Instant) {
 	}
 }
 
-// owes returns how long a follower has left a poll unanswered. One of version 3 answers
-// for each shard, so any frame from it counts.
+// owes returns how long a follower has left a poll unanswered.
 func (s *seat) owes(now shard.Instant) time.Duration {
-	if s.peer.Version() == wire.V3 && s.peer.HeardAt > s.askedAt {
-		s.owedAt, s.open = 0, 0
-	}
 	if s.owedAt == 0 {
 		return 0
 	}
@@ -156,13 +152,8 @@ func (s *seat) ask(poll *wire.Poll) {
 	} else if s.open >= maxOpenPolls && poll.Sent.Sub(s.askedAt) < reportLife+s.peer.Slack() {
 		return
 	}
-	if s.askedAt, s.open = poll.Sent, s.open+1; s.peer.Version() >= wire.V4 {
-		s.peer.Send(wire.Control, 0, poll)
-		return
-	}
-	for _, one := range poll.Commits {
-		s.peer.Send(wire.Control, one.Shard, &wire.Canvass{Sent: poll.Sent, Intent: shard.Intent{Epoch: one.Epoch}})
-	}
+	s.askedAt, s.open = poll.Sent, s.open+1
+	s.peer.Send(wire.Control, 0, poll)
 }
 
 // OnPolled takes a follower's answer.

@@ -234,8 +234,6 @@ func (s *Set) Handle(from *peer.Peer, m wire.Message) bool {
 		s.onClaim(from, m)
 	case *wire.FullClaim:
 		s.onClaim(from, &m.Claim)
-	case *wire.Deposition:
-		s.onDeposition(from, m)
 	case *wire.FullDeposition:
 		s.onDeposition(from, &m.Deposition)
 	default:

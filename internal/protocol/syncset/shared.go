@@ -99,7 +99,7 @@ func (s *Set) SharesRounds(sentry *Set) bool {
 	}
 	epoch := s.copy.Config().Epoch
 	return !slices.ContainsFunc(s.primary.others, func(o *other) bool {
-		if o.stage != listed || o.known != epoch || o.peer.Version() < wire.V4 {
+		if o.stage != listed || o.known != epoch {
 			return true
 		}
 		highest, _ := s.node.fellowOf(o.Member).epochs.Get(s.copy.ID)

@@ -20,7 +20,7 @@ func (p *primary) proveStandstill(at shard.Instant) {
 	p.stoodAt = at
 	p.copy.StandStill(p.start, freshness.Date{Anchor: at, At: at})
 	for _, o := range p.others {
-		if o.stage == listed && p.host.Level >= shard.Level4 {
+		if o.stage == listed {
 			o.peer.Send(wire.Live, p.copy.ID, &wire.Standstill{Through: p.start, Anchor: at, Certain: at})
 		}
 	}

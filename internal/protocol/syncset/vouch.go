@@ -38,9 +38,9 @@ func (s *Set) Vouched(next shard.Config, vouches shard.Vouches) bool {
 	secondHand := slices.ContainsFunc(config.Members, func(m shard.Member) bool {
 		return (vouched(m.Node) || s.answered(m.Node)) && !s.firstHand(m, vouches)
 	})
-	v.awaited, v.doubtsPrimary = nil, secondHand && !s.firstHand(config.Primary(), vouches) && s.host.Level >= shard.Level4
+	v.awaited, v.doubtsPrimary = nil, secondHand && !s.firstHand(config.Primary(), vouches)
 	membersVouched := count(members, vouched) == len(members)
-	runsVouched := s.host.Level < shard.Level4 || !slices.ContainsFunc(config.Members, func(m shard.Member) bool {
+	runsVouched := !slices.ContainsFunc(config.Members, func(m shard.Member) bool {
 		return m.Boot != shard.NoBoot && !slices.Contains(vouches.Runs, m)
 	})
 	if membersVouched && runsVouched && !secondHand {
@@ -57,7 +57,7 @@ func (s *Set) Vouched(next shard.Config, vouches shard.Vouches) bool {
 		}
 	}
 	s.canvass()
-	if secondHand || s.host.Level >= shard.Level4 && s.someMayHaveGoneBack(vouches, intent) {
+	if secondHand || s.someMayHaveGoneBack(vouches, intent) {
 		v.awaited = s.uncorroborated(vouches, intent)
 	}
 	if v.awaited != nil || s.outdated() || slices.ContainsFunc(s.informants(), s.outrunBy) {
@@ -74,7 +74,7 @@ func (s *Set) Vouched(next shard.Config, vouches shard.Vouches) bool {
 	// A later swap took a member or a joiner, and then another of those or half of the next witnesses.
 	noneListed := len(unheard) == 0 && count(members, knowsOfNone) == len(members)
 	if membersVouched { // If one speaks at second hand, uncorroborated has asked for the joiners and the next witnesses.
-		return s.host.Level < shard.Level4 || secondHand || noneListed || len(unheard) == 1 && s.heardNextWitnesses(intent)
+		return secondHand || noneListed || len(unheard) == 1 && s.heardNextWitnesses(intent)
 	}
 	return known && quorum && (noneListed || s.heardNextWitnesses(intent)) &&
 		(len(unheard) == 0 || len(unheard) == 1 && !secondHand && s.passes(next, unheard[0], intent))

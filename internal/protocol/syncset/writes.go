@@ -67,10 +67,8 @@ func (p *primary) inherit() {
 func (p *primary) append(d shard.Draft) shard.Entry {
 	d.Epoch = p.copy.Config().Epoch
 	d.Time = p.logTime()
-	if p.host.Level >= shard.Level3 {
-		agreed := p.host.TimeOfDay()
-		d.Date = min(max(p.host.Wall, agreed.Earliest), agreed.Latest)
-	}
+	agreed := p.host.TimeOfDay()
+	d.Date = min(max(p.host.Wall, agreed.Earliest), agreed.Latest)
 	e := d.After(p.copy.Last())
 	p.copy.Append(e)
 	p.deletions.Note(d.Effects, e.Position)

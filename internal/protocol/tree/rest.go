@@ -34,7 +34,7 @@ func (b *Branch) Listeners(all []*peer.Peer) []*peer.Peer {
 }
 
 func (ch *child) listens() bool {
-	return ch.pace == wire.Streaming && !ch.gone && !ch.lapsed() && ch.peer.Version() >= wire.V4
+	return ch.pace == wire.Streaming && !ch.gone && !ch.lapsed()
 }
 
 // lapsed reports that a child has restarted or gone quiet.
