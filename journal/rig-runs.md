@@ -199,3 +199,11 @@ After the third, about 6,800 writes were shed in 10 s. So were about 2,700 when 
 
 The three kinds of cut that had taken 17 to 30 s took 2.6, 4.0 and 7.0. The loss of power by one sync set alone, and the loss of two members' disks, were not run.
 The plain cut missed the primary, which the fault before it had moved. Its last figure is the 1.96 s above.
+
+## Questions: where the time goes, and what makes a collapse
+
+At `6e8a7280`, writes never came back after a loss of all power, and one machine shows only a slow recovery. The build is that release with the waits for the lock and for a turn exported, and with profiles.
+
+1. While writes stay down, what does the primary do, and what do its forwarders wait for?
+2. In calm, how do the machines' processors divide among the nodes, the network and waiting? That is the [first table of where the time goes](where-the-time-goes.md).
+3. How many writes a second can the primary take, and what is confirmed at several times that?
