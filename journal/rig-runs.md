@@ -207,3 +207,8 @@ At `6e8a7280`, writes never came back after a loss of all power, and one machine
 1. While writes stay down, what does the primary do, and what do its forwarders wait for?
 2. In calm, how do the machines' processors divide among the nodes, the network and waiting? That is the [first table of where the time goes](where-the-time-goes.md).
 3. How many writes a second can the primary take, and what is confirmed at several times that?
+
+### The run
+
+Build 94c3a64c, with 60,000 users, for 170 s. None of 49 million answers was wrong. The primary's machine was 90 to 94% busy, and [the table](where-the-time-goes.md#before-the-redesign-of-overload) has the figures.
+**Writes did not fall to zero this time,** but took 26 s to become prompt after the one power loss, and 36,494 failed. The wait for a turn reached the 4 s at which links begin to break, and the backlog then just cleared.

@@ -1,0 +1,40 @@
+# Where the time goes
+
+This is the main job on [the rig](rig-runs.md): one group of 63 nodes on 24 machines of two cores, which is a 47th of Murmur. It is not the full size.
+The one run at full size so far [was not held](full-size.md), and one group already shows the waits that would spoil another.
+
+The load is the Murmur mix at 4,200 writes and 315,000 reads a second, from a crowd of 2,000. Machines' times are from `/proc`, read every 2 s, and the lock's from the nodes' metrics. Each figure is from one run.
+
+## Before the redesign of overload
+
+The build is `6e8a7280` with the metrics of the lock. Calm is 26 s with no fault.
+
+| Request, in calm | Typical | Slowest 1% | The limit, and how it was counted |
+|---|---|---|---|
+| A read | 8.8 ms | 70 ms | 5.9 and 56 ms, which is a plain UDP ping between the same machines |
+| Excess lag | 11 ms | 88 ms | The same ping, since the sample is itself a read |
+| A write, beyond the round trips of its regions | 81 ms | 307 ms | About 13 ms typically: two pings, for the trips to the forwarder and to the secondary, and an fsync of under 1 ms |
+
+So reads and lag are within twice the limit of these machines, and writes are at six times it.
+
+| Share of a machine's two cores, in calm | Nodes' own code | Their system calls | The network's tunnels | Taken by the host | Idle | Threads of nodes that wait for a core |
+|---|---|---|---|---|---|---|
+| The median server | 17% | 10% | 13% | 6% | 37% | 1.2 |
+| The 90th percentile, of each column by itself | 24% | 13% | 17% | 35% | | 2.8 |
+| The primary's | 23% | 11% | 14% | 35% | 9% | 3.4 |
+
+The rest is interrupts and the sampling itself. No machine waited for its disk more than 1% of the time. A server sends and receives about 32,000 packets a second.
+
+**Writes mostly wait, and they wait for a processor.** The primary uses 0.4 of a core, yet its lock is held for 57% of the time, so the holder is often off the processor.
+A write spends 111 ms in the primary, of which 62 are the trip to the far secondary. The primary's machine was the busiest because its host took a third of it, and the planner does not look at that.
+
+| Seconds after the restart from a loss of all power | Half | 90% | The last |
+|---|---|---|---|
+| Nodes have started | 2.2 | 3.1 | 4.4 |
+| Reads are served within a second | 12 | 17 | 19, for 99% |
+
+The primary took over after 5.6 s, and had its sync set after 8.2. The first write was confirmed after 7 s, and writes were prompt after 26. The limit is about 5 s: the last node's start, one swap and one round.
+Meanwhile steps for peers held the primary's lock for half of the time, forwarders waited up to 4 s for a turn, and a quarter of the writes that it read were overdue.
+The last writes were last because they waited behind others whose callers had gone. So the cure is in how the nodes coordinate, and not in less work for each write.
+
+At eight times the load, the primary confirmed 14,300 writes a second, with its lock held for 93% of the time.
