@@ -1,6 +1,6 @@
 # A client that ended only TLS seemed to wait, and its write then undid a later one
 
-Status: open behind a long pipeline. Fixed otherwise. `c8817e44` has it.
+Status: fixed. `c8817e44` has it.
 
 **Found by** the tester of [the fix for short timeouts over TLS](tls-timeout-passes-for-a-half-close.md).
 
@@ -15,7 +15,10 @@ Telling the end of TLS by the size of the unread record was not built, since a v
 
 **Cost.** One timer for each pass of writes over TLS. A script that ends only TLS is now treated like one that closes its sending half.
 
-**What is left.** Behind more unread input, the end of TLS is met only once the write has been held for a second, or not at all. A second tester showed that in two rounds of three, with pipelines of 6 to 7 KB and a later write within a second. Pipelines of up to 100 short writes held, and so did a gateway.
-Reading ahead early behind a backlog too is left to try. It must keep the count of bytes that tells the end of a long script from a timeout.
+**The first fix left two cases.** A second tester showed one in two rounds of three, with pipelines of 6 to 7 KB: behind more unread input, the end of TLS was met only once the write had been held for a second.
+Reading ahead early there too still left it in 10 runs of 11. The pipeline had waited for another host's clock before its first write, and then started with a fresh postmark. The other case is a write that waits behind a held read, for which nothing read ahead at all.
 
-**Tests.** `TestAWriteWhoseClientEndsOnlyTLSDoesNotUndoALaterOne` and `TestAnEndOfTLSThatIsReadLateIsAsOldAsItsBytes`. `TestAPipelineWhoseClientEndsOnlyTLSDoesNotUndoALaterWrite` is expected to fail.
+**The rule now** names no particular wait. A TLS connection that has not read for 50 ms takes in its input before its writes start, and reads up to 8 MiB ahead while one is held. That costs a millisecond after such a wait.
+Each of the two cases undid the later write in 4 runs of 4 before, and in none of 6 after.
+
+**Tests.** `TestAWriteWhoseClientEndsOnlyTLSDoesNotUndoALaterOne`, `TestAnEndOfTLSThatIsReadLateIsAsOldAsItsBytes` and `TestAPipelineWhoseClientEndsOnlyTLSDoesNotUndoALaterWrite`.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
 )
 
@@ -51,27 +50,31 @@ func TestAWriteWhoseClientEndsOnlyTLSDoesNotUndoALaterOne(t *testing.T) {
 	}
 }
 
-// The pipeline is longer than one read, so its end of TLS lies behind unread input.
 func TestAPipelineWhoseClientEndsOnlyTLSDoesNotUndoALaterWrite(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Sometimes(t, "end-of-tls-is-no-hang-up", "ended as 'old'")
-	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, Faults: true, Secure: true})
-	follower := cluster.Nodes[3]
-	other, c := dialWriter(t, cluster, cluster.Nodes[0].RESP), dialWriter(t, cluster, follower.RESP)
-	c.play("SET warm 1 => +OK")
-	if err := follower.SetFaults(muteToAll(cluster)); err != nil {
-		t.Fatal(err)
-	}
-	c.send("SET a old\r\n" + strings.Repeat("SET filler "+strings.Repeat("v", 100)+"\r\n", 60))
-	time.Sleep(2 * quietTime) // Its timeout.
-	_ = c.Conn.(*tls.Conn).CloseWrite()
-	time.Sleep(2 * quietTime)
-	other.play("SET a new => +OK")
-	if err := follower.SetFaults(fault.Rules{}); err != nil {
-		t.Fatal(err)
-	}
-	_, _ = io.Copy(io.Discard, c.replies) // Until its writes have ended, one way or another.
-	if got := other.do("GET a"); got != "'new'" {
-		bug.Errorf("a ended as %s", got)
+	for name, pipeline := range map[string]string{
+		"the end lies behind more than one read": "SET a old\r\n" + strings.Repeat("SET filler "+strings.Repeat("v", 100)+"\r\n", 60),
+		"the write waits behind a read":          "GET b\r\nPING\r\nSET a old\r\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, Faults: true, Secure: true})
+			follower := cluster.Nodes[3]
+			other, c := dialWriter(t, cluster, cluster.Nodes[0].RESP), dialWriter(t, cluster, follower.RESP)
+			c.play("SET warm 1 => +OK")
+			if err := follower.SetFaults(muteToAll(cluster)); err != nil {
+				t.Fatal(err)
+			}
+			c.send(pipeline)
+			time.Sleep(2 * quietTime) // Its timeout.
+			_ = c.Conn.(*tls.Conn).CloseWrite()
+			time.Sleep(2 * quietTime)
+			other.play("SET a new => +OK")
+			if err := follower.SetFaults(fault.Rules{}); err != nil {
+				t.Fatal(err)
+			}
+			_, _ = io.Copy(io.Discard, c.replies) // Until its writes have ended, one way or another.
+			other.play("GET a => 'new'")
+		})
 	}
 }

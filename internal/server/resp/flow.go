@@ -391,7 +391,9 @@ func (c *conn) listen(until shard.Instant, receive func() error) (arrived, more 
 	c.pause()
 	err := receive()
 	f.setListening(false)
-	if f.quiet += clock.Now().Sub(began); err == nil {
+	c.presence.readAt = clock.Now()
+	f.quiet += c.presence.readAt.Sub(began)
+	if err == nil {
 		f.quiet = 0
 		return true, true
 	}

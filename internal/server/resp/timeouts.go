@@ -63,6 +63,7 @@ func (p *presence) beginBatch(backlogged bool) {
 	}
 	p.drained = p.backlogged && !backlogged
 	p.batchAt, p.backlogged, p.excusedInBatch = p.movedAt, backlogged, 0
+	p.readAt = p.movedAt
 	p.dateCommands()
 }
 
