@@ -35,6 +35,8 @@ type handler struct {
 	level   shard.Level // The feature level that it waits for, or zero.
 	keys    keySpan
 	inMulti multiRule
+	// keyless says that it concerns the connection or a channel, and so works without a database.
+	keyless bool
 	// forms refines keys by the second word. COMMAND shows these as subcommands, to a client that reads them.
 	forms map[string]keySpan
 
@@ -65,6 +67,9 @@ func lookUp(name []byte) *handler {
 func init() {
 	for _, cmd := range slices.Concat(plainCommands(), collectionCommands(), positionCommands(), connectionCommands(), keyspaceCommands(), channelCommands()) {
 		commands[cmd.name] = &cmd
+	}
+	for _, cmd := range slices.Concat(connectionCommands(), channelCommands()) {
+		commands[cmd.name].keyless = cmd.name != "watch"
 	}
 }
 
@@ -143,7 +148,7 @@ func connectionCommands() []handler {
 		{name: "reset", arity: 1, inMulti: runsAtOnce, run: (*conn).reset},
 		{name: "ping", arity: -1, needs: auth.ReadOnly, run: (*conn).ping},
 		{name: "echo", arity: 2, needs: auth.ReadOnly, run: (*conn).echo},
-		{name: "select", arity: 2, needs: auth.ReadOnly, run: (*conn).selectDB},
+		{name: "select", arity: 2, needs: auth.ReadOnly, inMulti: runsAtOnce, start: (*conn).selectDB, plan: planNothing},
 		{name: "readonly", arity: 1, needs: auth.ReadOnly, inMulti: forbidden, run: setReadOnly(true)},
 		{name: "readwrite", arity: 1, needs: auth.ReadOnly, inMulti: forbidden, run: setReadOnly(false)},
 		{name: "client", arity: -2, needs: auth.ReadOnly, run: (*conn).client},
