@@ -1,5 +1,7 @@
 # Keeping a key's writes in order when its owner changes
 
+The owners, the redirections and the refusals on this page have since given way to [one master](one-master.md).
+
 A plain drain [swapped two writes of one ioredis client](bugs/owner-change-reorders-writes.md) for about one key in 750. Nothing names a client on two connections, so a rule must hold for all clients.
 
 | Option | Outcome |

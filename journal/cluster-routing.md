@@ -1,5 +1,7 @@
 # Routing a cluster client's `CS.` commands
 
+The owners, the redirections and the refusals on this page have since given way to [one master](one-master.md).
+
 ## The problem
 
 A cluster client keeps a key's commands in order only by sending them on one connection, and it does not know where Cascade's own commands have their keys. With no fault, two `CS.SET`s that

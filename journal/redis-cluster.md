@@ -1,5 +1,7 @@
 # Redis Cluster clients, and one connection across regions
 
+The owners, the redirections and the refusals on this page have since given way to [one master](one-master.md).
+
 ## Telling a cluster client from a standalone one
 
 Only `MOVED` makes the Node clients look for a shard's new nodes, and a standalone client must never get it. But their data connections

@@ -1,6 +1,6 @@
 # redis-py cannot outlive its only owner
 
-Status: fixed. Shards have no owners any more: each server is [a cluster of one master](../one-master.md), and sends no `MOVED`. The rest of this page is about the owners.
+Status: a limit, since redis-py keeps only the addresses in its map, which now always names [one master](../one-master.md). The [manual](../../docs/redis-cluster.md#when-its-server-dies) says what to set. The rest of this page is about the owners of earlier releases.
 
 **Found by** the review of the manual, which admitted it.
 
@@ -21,4 +21,4 @@ If it refuses, a scan that works today fails. If it lists the keys, each comes t
 The promise has a reason: a node cannot know its caller's region, so any refresh that asked the far node would move the client there for good.
 Version 4 gives no name, and unknown libraries may reject an empty range.
 
-**Test.** `TestEachServerIsAClusterOfOneMaster`.
+**Test.** `TestRedisPyOnItsDefaultsWaitsForItsOwnServer`.

@@ -1,6 +1,6 @@
 # A cluster client that only writes waits for a machine without power
 
-Status: fixed. Shards have no owners any more: each server is [a cluster of one master](../one-master.md), and sends no `MOVED`. The rest of this page is about the owners.
+Status: a limit, since a client with no timeout waits for any silent server. It now has only [one master](../one-master.md). The [manual](../../docs/redis-cluster.md#when-its-server-dies) says what to set. The rest of this page is about the owners of earlier releases.
 
 The tester of client libraries killed an owner and dropped its packets. ioredis and node-redis on their defaults could not write its keys 70 s later.
 
@@ -27,4 +27,4 @@ The clients shared a slot, which is referred once a second. Without that limit m
 A node cannot tell that repeat from another client's command. So if it refuses the first, a later write can pass it, and if it runs the first, the write counts twice.
 node-redis also follows a `SMIGRATED` push of Redis Enterprise, which needs no failed command. Cascade does not speak that protocol, and it was not tried.
 
-A client still waits for its own server if that loses power, as it does for a Valkey, so it needs a timeout.
+**Test.** `TestAClusterClientLeavesASilentServerOnlyWithATimeout`.

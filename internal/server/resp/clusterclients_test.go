@@ -68,8 +68,8 @@ func (s *service) runTool(t *testing.T, argv ...string) {
 	s.end(fmt.Errorf("%w\n%s", err, &problems))
 }
 
-func (s *service) runGoRedis(t *testing.T, addr string, replicas bool) {
-	cluster := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{addr}, ReadOnly: replicas})
+func (s *service) runGoRedis(t *testing.T, addrs []string, replicas bool) {
+	cluster := redis.NewClusterClient(&redis.ClusterOptions{Addrs: addrs, ReadOnly: replicas})
 	defer cluster.Close()
 	for count := 1; t.Context().Err() == nil; count++ {
 		outcome := "ok"
@@ -110,23 +110,32 @@ func (s *service) wantWorking(t *testing.T, when string, failures int) {
 	s.failures, s.longest = nil, 0
 }
 
-func startServices(t *testing.T, addr string) (all []*service) {
+// startService runs a library's cluster client, which is given some servers' addresses.
+func startService(t *testing.T, library, mode string, addrs ...string) *service {
+	s := &service{name: library + "-" + mode}
+	var ports []string
+	for _, addr := range addrs {
+		ports = append(ports, portOf(addr))
+	}
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
+	running.Go(func() {
+		switch library {
+		case "redis-py":
+			s.runTool(t, *python, "cluster.py", strings.Join(ports, ","), s.name, mode)
+		case "go-redis":
+			s.runGoRedis(t, addrs, mode == "replicas")
+		default:
+			s.runTool(t, "node", "cluster.js", strings.Join(ports, ","), s.name, mode)
+		}
+	})
+	return s
+}
+
+func startServices(t *testing.T, addr string) (all []*service) {
 	for _, mode := range []string{"defaults", "replicas"} {
 		for _, library := range []string{"redis-py", "ioredis", "node-redis", "go-redis"} {
-			s := &service{name: library + "-" + mode}
-			all = append(all, s)
-			running.Go(func() {
-				switch library {
-				case "redis-py":
-					s.runTool(t, *python, "cluster.py", portOf(addr), s.name, mode)
-				case "go-redis":
-					s.runGoRedis(t, addr, mode == "replicas")
-				default:
-					s.runTool(t, "node", "cluster.js", portOf(addr), s.name, mode)
-				}
-			})
+			all = append(all, startService(t, library, mode, addr))
 		}
 	}
 	return all

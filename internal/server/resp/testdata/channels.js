@@ -11,11 +11,7 @@ const open = () => (clustered ? new Cluster([{ host: "127.0.0.1", port }]) : new
 const [client, subscriber] = [open(), open()];
 await client.ping();
 const scan = async (server) => new Set((await server.scanStream({ count: 50 }).toArray()).flat());
-if (clustered) {
-  for (const owner of client.nodes("master")) await assert.rejects(scan(owner), /may not know every owner/);
-} else {
-  assert.equal((await scan(client)).size, 1000);
-}
+assert.equal((await scan(clustered ? client.nodes("master")[0] : client)).size, 1000);
 await subscriber.subscribe("io:a", "io:b");
 const heard = once(subscriber, "message");
 await client.publish("io:b", "hello");

@@ -1,36 +1,13 @@
 """Scans, publishes and subscribes through redis-py. The server must hold 1,000 keys."""
 import sys
-import time
 
 import redis
 
 port, mode = sys.argv[1:]
 client = (redis.RedisCluster if mode == "cluster" else redis.Redis)(host="127.0.0.1", port=int(port))
 
-
-def scan_tag(**target):
-    return set(client.scan_iter(match="{u1}:*", count=7, _type="STRING", **target))
-
-
-def scan_tag_at_owner():
-    """Nodes on a busy machine can disagree on the owner for a while."""
-    deadline = time.monotonic() + 60
-    while True:
-        try:
-            return scan_tag(target_nodes=client.get_node_from_key("{u1}"))
-        except redis.ResponseError as error:
-            if "may not know every owner" not in str(error) or time.monotonic() > deadline:
-                raise
-            client.nodes_manager.initialize()
-
-
-if mode == "cluster":
-    try:
-        sys.exit(f"a cluster client listed {len(list(client.scan_iter()))} keys")
-    except redis.ResponseError as error:
-        assert "may not know every owner" in str(error), error
-assert len(set(redis.Redis(host="127.0.0.1", port=int(port)).scan_iter())) == 1000
-assert len(scan_tag_at_owner() if mode == "cluster" else scan_tag()) == 25
+assert len(set(client.scan_iter())) == 1000
+assert len(set(client.scan_iter(match="{u1}:*", count=7, _type="STRING"))) == 25
 
 channels = [f"py:{i}" for i in range(10_000)]
 subscriber = client.pubsub()

@@ -3,11 +3,13 @@ import assert from "node:assert/strict";
 import { Cluster } from "ioredis";
 import { createCluster } from "redis";
 
-const [port, name, mode] = process.argv.slice(2);
+const [ports, name, mode] = process.argv.slice(2);
 const replicas = mode === "replicas";
+const servers = ports.split(",").map((port) => ({ host: "127.0.0.1", port, url: `redis://127.0.0.1:${port}` }));
+const ioOptions = { replicas: { scaleReads: "slave" }, timeouts: { redisOptions: { socketTimeout: 6000 } } };
 const cluster = name.startsWith("ioredis")
-  ? new Cluster([{ host: "127.0.0.1", port }], replicas ? { scaleReads: "slave" } : {})
-  : await createCluster({ rootNodes: [{ url: `redis://127.0.0.1:${port}` }], useReplicas: replicas })
+  ? new Cluster(servers.map(({ host, port }) => ({ host, port })), ioOptions[mode]).on("error", () => {})
+  : await createCluster({ rootNodes: servers.map(({ url }) => ({ url })), useReplicas: replicas })
       .on("error", () => {})
       .connect();
 

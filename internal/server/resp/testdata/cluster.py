@@ -3,13 +3,13 @@ import itertools
 import logging
 import sys
 
-from redis.cluster import RedisCluster
+from redis.cluster import ClusterNode, RedisCluster
 from redis.exceptions import RedisClusterException, RedisError
 
 logging.disable()  # Some versions log each redirection with a stack trace.
-port, name, mode = sys.argv[1:]
+ports, name, mode = sys.argv[1:]
 options = {"read_from_replicas": True} if mode == "replicas" else {}
-cluster = RedisCluster(host="127.0.0.1", port=int(port), **options)
+cluster = RedisCluster(startup_nodes=[ClusterNode("127.0.0.1", int(port)) for port in ports.split(",")], **options)
 
 for count in itertools.count(1):
     try:
