@@ -48,7 +48,7 @@ GLIDE asks all its addresses for a map, and retries while they disagree. With th
 
 - **The node's port for cluster clients.** Programs already reach it, and it keeps their reads linearizable and their order by shard. The first draft let `READONLY` give quick reads there, and `cascade verify` caught a read that went backwards.
 - **The prefix that makes phpredis throw.** The draft dropped it with the other branches on libraries. That would have brought back [errors that look like absent keys](bugs/phpredis-takes-errors-for-absent-keys.md), which Valkey does not have.
-- **`FCALL` as a spelling of `CS.` commands,** and the forms that `COMMAND` shows. Programs use the first, and redis-py sends nothing whose key it cannot find.
+- **`FCALL` as a spelling of `CS.` commands,** since programs use it. The subcommands that `COMMAND` showed to redis-py and go-redis are gone, because any slot now leads to the same server.
 - **A stopping node's test for being cut off.** The draft gave its commands up whenever it had no proofs, which also holds for a healthy node that has been drained. It now pings another host first.
 
 The remaining branches on a library's name concern standalone connections too: how long a stop waits for a pipeline, and the [lost watches](lost-watches.md) of ioredis.

@@ -294,3 +294,21 @@ func TestReadinessFollowsTheCluster(t *testing.T) {
 	expect(http.StatusOK, "ready")
 	stop()
 }
+
+func TestAGatewaySendsClusterClientsToItsAdvertisedAddress(t *testing.T) {
+	t.Parallel()
+	seeds := []string{devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1}).Addr()}
+	for advertise, want := range map[string]string{"": "127.0.0.1:PORT", "cascade.example": "cascade.example:PORT", "10.0.0.7:16379": "10.0.0.7:16379"} {
+		at := start(t, Options{Seeds: seeds, Advertise: advertise})
+		_, port, _ := net.SplitHostPort(at.Addr)
+		nodes, err := connect(t, redis.Options{Addr: at.Addr}).ClusterNodes(t.Context()).Result()
+		if !strings.Contains(nodes, " "+strings.Replace(want, "PORT", port, 1)+"@") {
+			t.Errorf("with %q the map is %q: %v", advertise, nodes, err)
+		}
+	}
+	for _, advertise := range []string{"0.0.0.0", "host:1,2,3"} {
+		if err := Run(t.Context(), Options{Listen: "127.0.0.1:0", Advertise: advertise}); !strings.Contains(fmt.Sprint(err), "--advertise") {
+			t.Errorf("%q gave %v", advertise, err)
+		}
+	}
+}

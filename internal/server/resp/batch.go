@@ -13,15 +13,6 @@ var opKinds = map[string]shard.OpKind{
 	"expire": shard.OpExpire, "check": shard.OpCheck, "deltag": shard.OpDeleteTag,
 }
 
-// batchForms says where a batch's first key is: behind its first operation, which may follow an ID.
-func batchForms() map[string]keySpan {
-	forms := map[string]keySpan{"id": {4, 4, 1}}
-	for name := range opKinds {
-		forms[name] = keySpan{2, 2, 1}
-	}
-	return forms
-}
-
 // batchParser builds a write from the words that it consumes.
 type batchParser struct {
 	words args

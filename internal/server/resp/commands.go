@@ -37,8 +37,6 @@ type handler struct {
 	inMulti multiRule
 	// keyless says that it concerns the connection or a channel, and so works without a database.
 	keyless bool
-	// forms refines keys by the second word. COMMAND shows these as subcommands, to a client that reads them.
-	forms map[string]keySpan
 
 	// collection is set for a command on hashes, sets or sorted sets. MULTI plans it by that.
 	collection *command.Command
@@ -132,7 +130,7 @@ func positionCommands() []handler {
 		{name: "cs.incrby", arity: -3, needs: auth.ReadWrite, keys: oneKey, start: csWrite(shard.OpIncrement, replyNumber)},
 		{name: "cs.expire", arity: -3, needs: auth.ReadWrite, keys: oneKey, start: csWrite(shard.OpExpire, replyNumber)},
 		{name: "cs.deltag", arity: -2, needs: auth.ReadWrite, keys: oneKey, start: csWrite(shard.OpDeleteTag, replyPlace)},
-		{name: "cs.batch", arity: -3, needs: auth.ReadWrite, keys: keySpan{2, 2, 1}, forms: batchForms(), start: (*conn).csBatch},
+		{name: "cs.batch", arity: -3, needs: auth.ReadWrite, keys: keySpan{2, 2, 1}, start: (*conn).csBatch},
 	}
 	for i := range table {
 		table[i].inMulti = forbidden
@@ -174,12 +172,12 @@ func (c *conn) command(a args) {
 	case len(a) == 1 || len(a) == 2 && is(a[1], "info"):
 		o.array(len(names))
 		for _, name := range names {
-			commands[name].describe(o, c.library.readsForms())
+			commands[name].describe(o)
 		}
 	case is(a[1], "info"):
 		o.array(len(a) - 2)
 		for _, name := range a[2:] {
-			lookUp(name).describe(o, c.library.readsForms())
+			lookUp(name).describe(o)
 			c.flushIfFull()
 		}
 	case is(a[1], "count") && len(a) == 2:
@@ -194,30 +192,20 @@ func (c *conn) command(a args) {
 	}
 }
 
-func (c *handler) describe(o *output, withForms bool) {
+func (c *handler) describe(o *output) {
 	if c == nil {
 		o.null('$')
 		return
-	}
-	keys, forms := c.keys, []string(nil)
-	if withForms && c.forms != nil {
-		keys, forms = keySpan{}, slices.Sorted(maps.Keys(c.forms))
 	}
 	o.array(10)
 	o.text(c.name)
 	o.integer(int64(c.arity))
 	o.array(1)
 	o.status([...]string{auth.None: "no_auth", auth.ReadOnly: "readonly", auth.ReadWrite: "write"}[c.needs])
-	o.integer(keys.first)
-	o.integer(keys.last)
-	o.integer(keys.stride)
-	for range 3 { // No categories, tips or key specifications.
+	o.integer(c.keys.first)
+	o.integer(c.keys.last)
+	o.integer(c.keys.stride)
+	for range 4 { // No categories, tips, key specifications or subcommands.
 		o.array(0)
-	}
-	o.array(2 * len(forms))
-	for _, word := range forms {
-		for _, spelling := range []string{word, "b'" + word + "'"} { // redis-py looks up a word of bytes as Python prints it.
-			(&handler{name: c.name + "|" + spelling, arity: c.arity, needs: c.needs, keys: c.forms[word]}).describe(o, false)
-		}
 	}
 }

@@ -32,7 +32,11 @@ func unwrap(fcall *handler, a args) (*handler, args, *wire.Refusal) {
 		return fcall, a, errFcall
 	}
 	inner := append(args{a[1]}, a[4:]...)
-	if at := cmd.routingKey(inner); at != 0 && slotOf(inner[at]) != slotOf(a[3]) {
+	if !cmd.takes(len(inner)) {
+		return cmd, inner, nil
+	}
+	// This catches a caller who has not given the key again, and whose next word would be taken for it.
+	if at := cmd.firstKey(inner); at != 0 && slotOf(inner[at]) != slotOf(a[3]) {
 		return fcall, a, errFcallKey
 	}
 	return cmd, inner, nil
@@ -41,22 +45,17 @@ func unwrap(fcall *handler, a args) (*handler, args, *wire.Refusal) {
 // isOwn reports that Redis has no such command.
 func (c *handler) isOwn() bool { return strings.HasPrefix(c.name, "cs.") }
 
-// firstKey returns the place of a command's first key, or zero.
+// firstKey returns the place of a command's first key or tag, or zero.
 func (c *handler) firstKey(a args) int {
-	span := c.keys
-	if c.forms != nil && len(a) > 1 {
-		span = c.forms[keyword(a[1])]
+	at := int(c.keys.first)
+	switch {
+	case c.name == "cs.batch" && is(a[1], "id"):
+		at += 2
+	case c.name == "cs.changes" && is(a[1], "tag"):
+		at = 2
 	}
-	if int(span.first) >= len(a) {
+	if at >= len(a) {
 		return 0
 	}
-	return int(span.first)
-}
-
-// routingKey is firstKey, and also finds the tag of a feed.
-func (c *handler) routingKey(a args) int {
-	if c.name == "cs.changes" && len(a) > 2 && is(a[1], "tag") {
-		return 2
-	}
-	return c.firstKey(a)
+	return at
 }
