@@ -30,6 +30,6 @@ The records did not cover buckets, encrypted backups, `import --follow`, `recove
 | The 88 scripts that showed the bugs of `c8817e44` | `a409598e` | 86 hold. The other two show [two disks of three hosts](bugs/three-hosts-confirm-on-two-disks.md) and [the wait for a member](bugs/lone-restarted-member-waits.md). Eleven scripts of imports were given `--from-is-primary`. |
 | Folders and backups of all four releases, archives of `c8817e44`, and a rolling upgrade from it, with the way back | `9c503801` | All 49 checks held, and no request failed. |
 | New seeds of the simulator's main mixture, for 17 minutes | `63bc863b` | One seed showed [a promoted copy that discarded itself](bugs/promoted-copy-discards-itself.md), which is fixed. |
-| The same, for 30 minutes | `3eef84ce` | One seed showed [a life that was 0.2 s short](bugs/repeated-pauses-shorten-a-life.md), which is open. |
+| The same, for 30 minutes | `3eef84ce` | One seed showed [a life that was 0.2 s short](bugs/repeated-pauses-shorten-a-life.md), which was fixed later. |
 
 [The cost of the fixes](cost-of-the-fixes.md) has the timing of the slice.

@@ -1,6 +1,6 @@
 # Answers from before a short pause shorten a key's life
 
-Status: open.
+Status: fixed.
 
 **Found by** one new seed of the simulator's main mixture, 1535596096. The tester of the first fix then showed it on real processes, where a life was 285 ms short.
 
@@ -55,6 +55,10 @@ The new bug took no pause. With one clock a little ahead and jitter on the way t
 | The release `c8817e44` | None of 894 |
 
 The fix was undone, because it made a promise weaker than in the release under a more ordinary fault than the one that it cured. The model's last column had shown that cost, and it was wrongly taken for harmless.
-It has not been shown that the two promises conflict. One idea is untried, for lack of time: remember that a time was ruled out until that host's clock gains again.
 
-**Tests.** `TestRepeatedPausesOfSeveralMachinesShortenNoLife` plays that seed, and `TestW3AnAnswerFromBeforeAPauseShortensNoLife` has both ways as stories. They are expected to fail.
+**Fix.** Undoing it was the wrong choice. A lease that ends early lets two holders act, and one that ends late only makes somebody wait. So the promise has changed: a life is never short, and may be up to 0.5 s long.
+Two clocks now rule out only a time that is over 0.5 s past them. A pause that nobody notices is shorter than that, since a longer one makes a tie. The rule is one condition in `widen`, and needs no record of when a time was first shown, so a lead that lasts for minutes does not defeat it.
+
+**Cost.** While one clock is ahead by up to 0.5 s, every new life is longer by that lead, and `PTTL` can exceed what was set by as much.
+
+**Tests.** `TestRepeatedPausesOfSeveralMachinesShortenNoLife` plays that seed, and `TestW3AnAnswerFromBeforeAPauseShortensNoLife` has both ways as stories.

@@ -1,19 +1,12 @@
 package sim
 
-import (
-	"testing"
-
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
-)
-
-const shortLife knownbug.Symptom = `W3: .* counts a life from -\d+ ms`
+import "testing"
 
 func TestRepeatedPausesOfSeveralMachinesShortenNoLife(t *testing.T) {
 	t.Parallel()
 	const seed Seed = 1535596096
-	bug := knownbug.Always(t, "repeated-pauses-shorten-a-life", shortLife)
 	if _, err := Random(seed, traceOutput(t)); err != nil {
-		bug.Error(err)
+		t.Error(err)
 	}
 }
 
@@ -45,7 +38,6 @@ func TestW3AnAnswerFromBeforeAPauseShortensNoLife(t *testing.T) {
 			advance 200ms`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			bug := knownbug.Always(t, "repeated-pauses-shorten-a-life", shortLife)
 			setUp := "cluster nodes=3\nstore parks" + pause
 			const write = `
 				lend k=v
@@ -56,7 +48,7 @@ func TestW3AnAnswerFromBeforeAPauseShortensNoLife(t *testing.T) {
 			tell(t, setUp+"\nmend\nadvance 2s"+write) // Once b has answered again, the life is whole.
 			for seed := range Seed(25) {
 				if err := Play(setUp+write, seed+1, traceOutput(t)); err != nil {
-					bug.Error(err)
+					t.Error(err)
 				}
 			}
 		})
