@@ -113,12 +113,7 @@ func (r *running) explainStalls(ctx context.Context, server *etcdserver.EtcdServ
 }
 
 func (r *running) stalled(ctx context.Context, server *etcdserver.EtcdServer) bool {
-	select {
-	case <-r.door:
-	default:
-		return true
-	}
-	return !isCurrent(ctx, server)
+	return !r.door.crossed() || !isCurrent(ctx, server)
 }
 
 // lastRestarts reads this member's own record of the last restart: as it is now, as it was just before that, and so on.

@@ -49,11 +49,7 @@ func (m Member) enter(ctx context.Context, config *embed.Config, given *auth.Cre
 		return err
 	}
 	j := &joiner{Member: m, config: config, given: given, self: config.AdvertisePeerUrls[0].Host}
-	for member := range strings.SplitSeq(config.InitialCluster, ",") {
-		if name, peer, _ := strings.Cut(member, "="); name != config.Name {
-			j.others = append(j.others, hostOf([]string{peer}))
-		}
-	}
+	j.others = slices.DeleteFunc(listedVoters(config).peers(), func(peer string) bool { return peer == j.self })
 	if j.outcast, err = m.wasRemoved(); err != nil {
 		return err
 	}

@@ -30,9 +30,9 @@ const (
 var ErrUnvouched = errors.New("the control store restarted, and the nodes that would know if it has gone back " +
 	"have not answered since; start them, or if they are gone for good, give `cascade recover` --members-stopped --accept-loss")
 
-// Restart names one start of a member from its old folder. A disk that was rolled
-// back in place looks like any other, so after each such start the store may have
-// forgotten swaps. Only the nodes can tell, and they vouch for it.
+// Restart names one start of a member from its old folder, while the others had no quorum without it.
+// A disk that was rolled back in place looks like any other, so after each such start the
+// store may have forgotten swaps. Only the nodes can tell, and they vouch for it.
 type Restart string
 
 // The two values of Restart that need nobody to vouch.
@@ -69,8 +69,18 @@ func (t threshold) intercept(ctx context.Context, request any, info *grpc.UnaryS
 	return serve(ctx, request)
 }
 
+func (t threshold) crossed() bool {
+	select {
+	case <-t:
+		return true
+	default:
+		return false
+	}
+}
+
 // cross records a new Restart if the member has restarted, and then lets clients in. It gives up if check fails.
-func (t threshold) cross(ctx context.Context, server *etcdserver.EtcdServer, restarted bool, check func(context.Context) error) (err error) {
+// It records none if the member has the history of ranOn, which may be nil.
+func (t threshold) cross(ctx context.Context, server *etcdserver.EtcdServer, restarted bool, ranOn *commit, check func(context.Context) error) (err error) {
 	if !restarted {
 		close(t)
 		return nil
@@ -83,6 +93,15 @@ func (t threshold) cross(ctx context.Context, server *etcdserver.EtcdServer, res
 		put, cancel := context.WithTimeout(ctx, callTimeout<<strain) // Slow disks may take longer than the first try.
 		defer cancel()
 		strain = min(strain+1, maxStrain)
+		if ranOn != nil {
+			same, failure := ranOn.continuedBy(put, server)
+			if same {
+				close(t)
+			}
+			if same || failure != nil {
+				return same
+			}
+		}
 		// Each try has its own name, so that a late one brings no old vouches back.
 		_, failure := server.Put(put, &etcdserverpb.PutRequest{Key: []byte(restartKey), Value: []byte(rand.Text())})
 		if failure == nil {

@@ -96,6 +96,14 @@ func (r *resumption) compare(wall, caller time.Time) bool {
 	return r.losses > r.recorded
 }
 
+// owe makes the member record a Restart before it serves another key or answers a roll call.
+func (r *resumption) owe() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.losses++
+}
+
+// record returns once every Restart that the member owed at its call is recorded.
 func (r *resumption) record(ctx context.Context) error {
 	select {
 	case r.turn <- struct{}{}:

@@ -156,7 +156,7 @@ func (r *rollCall) call(ctx context.Context, server *etcdserver.EtcdServer) erro
 		return err
 	case led != nil:
 		return errors.Join(errNoRoll, led)
-	case time.Since(first.began) < callTimeout:
+	case first.holdsAt(beginRoll(server), callTimeout): // Answers from before an election may be from before a promise.
 		return nil
 	}
 	// That read has waited for this member's disk. The members' answers need none, so they can be renewed.

@@ -18,15 +18,15 @@ import (
 	"github.com/cascade-kv/cascade/internal/placement"
 )
 
-// trio is a store of three members.
+// trio is a store of three members, or of as many as planStore is given.
 type trio struct {
 	t       *testing.T
 	members []Member
 	given   *auth.Credentials // For its clients.
 	logs    string
-	stops   [3]func()
-	removed [3]atomic.Bool // Such a member rightly exits once it learns of that.
-	servers [3]atomic.Pointer[etcdserver.EtcdServer]
+	stops   []func()
+	removed []atomic.Bool // Such a member rightly exits once it learns of that.
+	servers []atomic.Pointer[etcdserver.EtcdServer]
 }
 
 func newTrio(t *testing.T) *trio {
@@ -36,8 +36,10 @@ func newTrio(t *testing.T) *trio {
 }
 
 // planTrio starts no member.
-func planTrio(t *testing.T) *trio {
-	s := &trio{t: t, logs: t.TempDir()}
+func planTrio(t *testing.T) *trio { return planStore(t, 3) }
+
+func planStore(t *testing.T, size int) *trio {
+	s := &trio{t: t, logs: t.TempDir(), stops: make([]func(), size), removed: make([]atomic.Bool, size), servers: make([]atomic.Pointer[etcdserver.EtcdServer], size)}
 	for i := range s.stops {
 		m := newMember(t, placement.Spec{Nodes: 3, Shards: 1})
 		m.Name, m.started = fmt.Sprint("c", i), func(etcd *embed.Etcd) { s.servers[i].Store(etcd.Server) }
