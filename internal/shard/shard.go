@@ -25,6 +25,16 @@ const MaxGeneration Generation = 1<<(53-generationShift) - 1
 // Generation returns the generation that p belongs to.
 func (p Position) Generation() Generation { return Generation(p >> generationShift) }
 
+// KeptVersion returns the version of a row whose write an accepted loss has kept, without knowing that it was committed.
+// A lost write may have had the same position, so the row takes the new generation's origin, which no write has.
+// A restore's lock keeps its position, since that tells how long it holds.
+func KeptVersion(key []byte, written, origin Position) Position {
+	if Reserved(key) {
+		return written
+	}
+	return origin
+}
+
 // Origin returns the position just before g's first entry.
 func (g Generation) Origin() Position { return Position(g) << generationShift }
 

@@ -1,10 +1,6 @@
 package sim
 
-import (
-	"testing"
-
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
-)
+import "testing"
 
 // The primary dies with two writes that it has not confirmed.
 const primaryDiesInTwoWrites = `
@@ -28,14 +24,28 @@ const onlyTheOldPrimaryIsLeft = `
 
 func TestAKeptWriteNeverHasTheVersionOfALostOne(t *testing.T) {
 	const setUp = "cluster \n isolate a" + primaryDiesInTwoWrites + "put k=lost => confirmed" + onlyTheOldPrimaryIsLeft
-	bug := knownbug.Always(t, "kept-write-has-a-lost-ones-version", `the result is "3"`)
-	tell(t, setUp)
-	playSeeds(bug, setUp+"version a k => !3")
+	tell(t, setUp+"version a k => !3")
 }
 
-// To a, this is the same run. Here its successor has kept the write, and a client has read its version.
-func TestAKeptWriteThatWasConfirmedKeepsItsVersion(t *testing.T) {
-	tell(t, "cluster \n cut-store a \n mute * a"+primaryDiesInTwoWrites+onlyTheOldPrimaryIsLeft+"version a k => 3")
+// To a, this is the same run, so the row's version must change here too, although its successor has kept the write.
+func TestAKeptWriteGetsANewVersionEvenIfItWasConfirmed(t *testing.T) {
+	tell(t, "cluster \n cut-store a \n mute * a"+primaryDiesInTwoWrites+onlyTheOldPrimaryIsLeft+"version a k => !3")
+}
+
+func TestAWriteThatThePromotedCopyKnewToBeCommittedKeepsItsVersion(t *testing.T) {
+	tell(t, `
+		cluster
+		put k=kept               => confirmed
+		version a k              => 2
+		advance 2s
+		crash *
+		wipe a b c f2
+		start *
+		advance 3s
+		rescue                   => promoted
+		within 5s writable=yes generation=1
+		version f1 k             => 2
+	`)
 }
 
 func TestS9APromotedCopyIsNotDamagedByAProofOfTheLostHistory(t *testing.T) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -100,13 +101,23 @@ func (s diskState) NextExpiry(id shard.ID) (next shard.WallTime) {
 	return next
 }
 
-func (s diskState) Rebase(id shard.ID, origin shard.Point) error {
+func (s diskState) Rebase(id shard.ID, tail []shard.Entry, origin shard.Point) error {
 	if origin == s.states[id].point {
 		s.install(id, s.states[id])
 		return nil
 	}
+	committed := s.states[id].point.Position
+	if err := s.Apply(id, tail); err != nil {
+		return err
+	}
 	renamed, last := *s.states[id], s.states[id].point
-	renamed.point, renamed.next = origin, nil
+	renamed.point, renamed.next, renamed.rows = origin, nil, maps.Clone(renamed.rows)
+	for key, row := range renamed.rows {
+		if row.Version > committed {
+			row.Version = shard.KeptVersion([]byte(key), row.Version, origin.Position)
+			renamed.rows[key] = row
+		}
+	}
 	s.install(id, &renamed)
 	s.node.cluster.truths[id].rebased(s.node, last, &renamed)
 	return nil

@@ -48,7 +48,7 @@ func (c *Copy) replay(entries []shard.Entry, committed shard.Position) bool {
 			c.Note(Alarm, "", "the log's hash chain is broken")
 			// The log may restart only where the state is durable. Renaming the applied
 			// point to itself makes what was replayed so far durable.
-			if c.host.Distrust(); c.host.Err == nil && !c.host.Fail(c.host.State.Rebase(c.ID, c.base)) {
+			if c.host.Distrust(); c.host.Err == nil && !c.host.Fail(c.host.State.Rebase(c.ID, nil, c.base)) {
 				c.restartAt(c.base)
 			}
 			return false
@@ -147,14 +147,18 @@ func (c *Copy) origin() shard.Point {
 
 // Rebase makes the whole log the start of the config's generation. Every other
 // copy then finds its position gone, and reinstalls.
+//
+// After an accepted loss, the entries that are not known to be committed may have been replaced by writes
+// that are now lost. Clients may hold those writes' versions, so these entries' rows get a new one.
 func (c *Copy) Rebase() {
 	origin := c.origin()
-	if !c.config.Generation.Renewed() {
+	if c.config.Generation.Renewed() {
+		c.Commit(c.Last().Position)
+	} else {
 		c.Proofs.DropQueued() // They name entries of the history that was given up, which this tail may contradict.
 	}
-	c.Commit(c.Last().Position)
 	c.Apply()
-	if !c.host.Fail(c.host.State.Rebase(c.ID, origin)) {
+	if !c.host.Fail(c.host.State.Rebase(c.ID, c.After(c.committed.Position), origin)) {
 		c.restartAt(origin)
 	}
 }

@@ -77,8 +77,9 @@ type State interface {
 	Expired(id shard.ID, now shard.WallTime, limit int) ([]shard.Row, error)
 	// NextExpiry returns a time before which Expired need not be called, or zero if no row has a lifetime.
 	NextExpiry(id shard.ID) shard.WallTime
-	// Rebase durably renames the applied point, to start a new generation.
-	Rebase(id shard.ID, origin shard.Point) error
+	// Rebase starts a new generation. It applies the entries of tail, which follow Applied, with the versions
+	// that shard.KeptVersion gives, and renames the applied point. That is durable, and a crash leaves all of it or none.
+	Rebase(id shard.ID, tail []shard.Entry, origin shard.Point) error
 	// Backlogged reports that the state is far behind in writing out what was
 	// applied, so that new writes should be shed.
 	Backlogged() bool

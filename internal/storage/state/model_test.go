@@ -24,7 +24,10 @@ type version struct {
 	elements map[string]shard.Row // By shard.ElementKey. None outlasts its large collection.
 }
 
-func (v version) after(e shard.Entry) version {
+func (v version) after(e shard.Entry) version { return v.afterAs(e, e.Position) }
+
+// afterAs gives the entry's rows the version at.
+func (v version) afterAs(e shard.Entry, at shard.Position) version {
 	rows := map[string]shard.Row{}
 	maps.Copy(rows, v.rows)
 	elements := map[string]shard.Row{}
@@ -32,13 +35,13 @@ func (v version) after(e shard.Entry) version {
 	for effect := range e.Effects() {
 		switch effect.Kind {
 		case shard.Put:
-			rows[string(effect.Key)] = shard.Row{Key: effect.Key, Value: effect.Value, Version: e.Position, ExpiresAt: effect.ExpiresAt, Type: effect.Type}
+			rows[string(effect.Key)] = shard.Row{Key: effect.Key, Value: effect.Value, Version: at, ExpiresAt: effect.ExpiresAt, Type: effect.Type}
 		case shard.Delete:
 			delete(rows, string(effect.Key))
 		case shard.DeleteTag:
 			maps.DeleteFunc(rows, func(key string, _ shard.Row) bool { return bytes.Equal(shard.Tag([]byte(key)), effect.Key) })
 		}
-		applyToModelElements(elements, rows, effect, e.Position)
+		applyToModelElements(elements, rows, effect, at)
 	}
 	return version{progress{e.Point, e.Receipt().Time}, rows, append(slices.Clip(v.receipts), e.Receipt()), elements}
 }
@@ -329,8 +332,14 @@ func (m *machine) rebase(t *rapid.T) {
 	m.finishFlush()
 	id := anyShard.Draw(t, "shard")
 	v := m.now(id)
-	v.point = shard.Point{Position: (v.point.Position.Generation() + 1).Origin(), Epoch: 1, Hash: v.point.Hash}
-	check(t, m.store.Rebase(id, v.point))
+	origin := (v.point.Position.Generation() + 1).Origin()
+	var tail []shard.Entry
+	for range rapid.IntRange(0, 2).Draw(t, "tail") {
+		e := nextEntry(v.point, v.time+1, rapid.SliceOfN(anyEffect, 0, 12).Draw(t, "effects")...)
+		tail, v = append(tail, e), v.afterAs(e, origin)
+	}
+	v.point = shard.Point{Position: origin, Epoch: 1, Hash: v.point.Hash}
+	check(t, m.store.Rebase(id, tail, v.point))
 	m.history[id] = []version{v}
 }
 

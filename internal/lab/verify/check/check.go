@@ -58,6 +58,7 @@ type fact struct {
 	least, most history.Position
 	witness     *history.Op // The read that revealed a write's position.
 	sighting    *history.Op // The first read to end that showed a write.
+	renamed     bool        // A read showed the write with the version that an accepted loss gave it.
 }
 
 func (f *fact) placed() bool { return f.least == f.most }

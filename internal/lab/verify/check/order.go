@@ -195,6 +195,7 @@ func (r *run) checkConflicts(k *key) {
 		if next > 0 {
 			last, excused = k.writes[next-1].Op, differs(k.writes[next-1])
 		}
+		excused = excused || k.mayBeRenamedUnder(c)
 		if !excused && !slices.ContainsFunc(k.writes[next:], differs) && !slices.ContainsFunc(k.floating, differs) {
 			r.fail(Linearizable, proof{last, c.Op}, "a condition on key #%d failed, though it held throughout", k.slot)
 		}

@@ -57,7 +57,7 @@ func (r *run) replayRead(s *replica, t touch) {
 	}
 	version := t.item.Version
 	wrongVersion := version > t.at() || s.value == history.Absent ||
-		s.writer.fact != nil && s.writer.placed() && version != s.writer.least
+		s.writer.fact != nil && s.writer.placed() && version != s.writer.least && !renames(version, s.writer.least)
 	if version != 0 && wrongVersion && t.Kind != history.Feed {
 		r.fail(ExactReads, proof{s.writerOp(), t.Op}, "key #%d showed the wrong version, %d", t.item.Slot, version)
 	}

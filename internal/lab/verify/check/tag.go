@@ -59,7 +59,7 @@ func (r *run) traceValues(t *tag) {
 // vanished reports whether f is a plain write to a write-once key that the sweep
 // found absent. Such a write has explained nothing up to then.
 func (r *run) vanished(f *fact) bool {
-	return f.mayApply() && f.Via == history.Plain && !f.Is(history.Private) && !f.placed() && r.swept
+	return f.mayApply() && f.Via == history.Plain && !f.Is(history.Private) && !f.placed() && !f.renamed && r.swept
 }
 
 func (r *run) checkVanished(f *fact) {
@@ -83,6 +83,9 @@ func (r *run) traceValue(read *fact, saw history.Item, put touch) {
 	case put.Start > read.End:
 		r.fail(ExactReads, proof{read.Op, put.Op}, "key #%d showed a value before it was sent", saw.Slot)
 	case saw.Version == 0:
+	case renames(saw.Version, put.least):
+		put.renamed = true
+		put.most = min(put.most, saw.Version-1)
 	case !put.placed():
 		put.least, put.most, put.witness = saw.Version, saw.Version, read.Op
 	case put.least != saw.Version:
