@@ -70,7 +70,7 @@ that node's cluster.`,
 		o.Stopped, o.Confirmed, o.Out = *stopped, *accepted, cmd.OutOrStdout()
 		switch outcome, err := rescue.Run(cmd.Context(), o); {
 		case outcome.Proposed > 0 && !o.Confirmed:
-			fmt.Fprintln(o.Out, "Nothing was changed in these shards. To go ahead, add --members-stopped --accept-loss.")
+			fmt.Fprintln(o.Out, rescue.NextSteps)
 			return err
 		case outcome != rescue.Outcome{} || err != nil:
 			return err

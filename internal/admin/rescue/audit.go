@@ -15,8 +15,7 @@ import (
 )
 
 var (
-	errForked = errors.New("one must be given up, and its copies then keep their logs in `overwritten`; " +
-		"add --members-stopped --accept-loss")
+	errForked      = errors.New("one must be given up, and its copies then keep their logs in `overwritten`; add " + lossFlags)
 	errUncompared  = errors.New("has yet to compare its copy with the primary's")
 	errInterrupted = errors.New("all their members had stopped")
 )

@@ -25,7 +25,7 @@ var (
 	// errUnsynced reports that a power loss could still shorten the complete log.
 	errUnsynced = errors.New("has yet to sync its log; run this again")
 	// errMayLose reports that a confirmed write may be in no log that answered.
-	errMayLose = errors.New("start every node that has its own disk, or add --members-stopped --accept-loss")
+	errMayLose = errors.New("first start every node that has its own disk, which loses nothing; only if that cannot be done or does not help, add " + lossFlags)
 )
 
 // evidence is what the holders of one shard say after the control store was lost.

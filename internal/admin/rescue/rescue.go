@@ -15,6 +15,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 const storeTries = 4
@@ -85,7 +86,7 @@ func Run(ctx context.Context, o Options) (Outcome, error) {
 		}
 		outcome.Waived = true
 	} else if waiting {
-		unvouched = control.ErrUnvouched
+		unvouched = r.awaitVouches(ctx)
 	}
 	proposals, hopeless, err := r.settled(ctx)
 	if err != nil {
@@ -107,11 +108,27 @@ func (r *rescuer) unvouched(answers *survey.Survey) bool {
 	}
 	for node, status := range answers.Status {
 		holds := func(id shard.ID) bool { return answers.Copy(node, id) != nil }
-		if status.Store.Trouble == control.ErrUnvouched.Error() && (len(r.Shards) == 0 || slices.ContainsFunc(r.Shards, holds)) {
+		if wire.SameCause(status.Store.Trouble, control.ErrUnvouched.Error()) && (len(r.Shards) == 0 || slices.ContainsFunc(r.Shards, holds)) {
 			return true
 		}
 	}
 	return false
+}
+
+// awaitVouches gives nodes that have just started time to vouch, and returns what an operator can do if swaps still wait.
+func (r *rescuer) awaitVouches(ctx context.Context) error {
+	for deadline := time.Now().Add(settleTime); ; {
+		answers := survey.All(ctx, r.router)
+		if !r.unvouched(answers) {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return adviseOnVouches(answers)
+		}
+		if err := clock.Sleep(ctx, writablePoll); err != nil {
+			return err
+		}
+	}
 }
 
 // waiveVouching lets the swaps of the shards in question go ahead without those nodes.

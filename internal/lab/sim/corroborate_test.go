@@ -152,7 +152,7 @@ const powerLossAfterOneOfThreeDied = `
 func TestS10ThreeHostsAreToldAWayOutThatIsOpenToThem(t *testing.T) {
 	tell(t, powerLossAfterOneOfThreeDied+`
 		during 15s writable=no
-		expect a.problem~followers a.problem~--accept-loss
+		expect a.problem~followers a.problem~recover
 	`)
 }
 

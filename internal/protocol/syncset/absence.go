@@ -12,12 +12,15 @@ import (
 // its disk. It is then still the listed run, and yet lacks what that run went on to acknowledge.
 
 // Absent is the problem of a member that was away, and cannot show that it holds every commit.
-const Absent = "its machine was away, and only the other members can show that it was not resumed from a snapshot; " +
-	"start them, or if they are gone for good, give `cascade recover` --members-stopped --accept-loss"
+const Absent = "its machine was away, and only the other members can show that it was not resumed from a snapshot; " + startOrRecover
+
+// startOrRecover ends the problem of a copy that waits for other nodes. A node sees too little to know that a loss is
+// needed, so it never advises one. `cascade recover` asks every node, and changes nothing unless it is told to.
+const startOrRecover = "start the others, or if they are gone for good, run `cascade recover`"
 
 // Strands reports that a running member with this problem cannot take its shard over by itself.
 func Strands(problem string) bool {
-	return problem == Unwitnessed || problem == Rewound || problem == Absent
+	return slices.ContainsFunc([]string{Unwitnessed, Rewound, Absent}, func(p string) bool { return wire.SameCause(p, problem) })
 }
 
 // absence is a member's inquiry into what it may have forgotten.

@@ -15,7 +15,7 @@ const Uncorroborated = "some of its nodes restarted together with the control st
 	"that those were not restored from snapshots; " + silentWayOut
 
 const silentWayOut = "start them, or `cascade remove` those that are gone for good, " +
-	"or if that would leave under three hosts, give `cascade recover` --members-stopped --accept-loss"
+	"or if that would leave under three hosts, run `cascade recover`"
 
 // Unbroken reports that the copy has forgotten no intent since it last had a proof, or none at all.
 func (s *Set) Unbroken() bool {

@@ -320,6 +320,8 @@ func (s *Set) Describe(status *wire.CopyStatus) {
 		status.Problem = Absent
 	case s.longUnconfirmed() && s.copy.IsMember() && !held:
 		status.Problem = Unconfirmed
+	case held && s.unsaved():
+		status.Problem = Unsaved
 	case held:
 		status.Problem = Unwitnessed
 	case status.Writable || s.recovery != nil && status.Problem != "" || s.host.Now.Sub(s.declaration.since) <= recoveryGrace:

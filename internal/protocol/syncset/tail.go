@@ -14,7 +14,7 @@ import (
 
 // Outrun is the problem of a member until it has those entries.
 const Outrun = "it is fetching writes that only another node has; " +
-	"if this lasts, `cascade recover` --members-stopped --accept-loss goes on from the longest log"
+	"if this lasts, check that node and its links, and then run `cascade recover`"
 
 // mayOutrun reports that a node may hold commits which this member never acknowledged. Only a primary's
 // own swap commits entries of the epoch before, and then only its disk need show that.

@@ -89,8 +89,7 @@ func (p *primary) tickWatermark() {
 }
 
 // Rewound is the problem of a member that has lost both others, and lacks what a witness has.
-const Rewound = "its machine has gone back to a snapshot, and it lacks writes that a follower has; " +
-	"start the other members, or if they are gone for good, give `cascade recover` --members-stopped --accept-loss"
+const Rewound = "its machine has gone back to a snapshot, and it lacks writes that a follower has; " + startOrRecover
 
 // rewound reports that a witness has synced a commit which this member lacks. It has not restarted, so its memory went back with its disk.
 // Beside a second running member, it is the witness that is of another history.
