@@ -15,4 +15,6 @@ In a second run those two are cut off with the store, take the shard over, and c
 its disk, and the store is restored. The nodes that answer have seen the same in both runs, and in the second the silent member is intact, so P1 forbids going on.
 `TestS10TwoOfFiveConfirmAWriteOnceTheOthersAreRemoved` plays that write, and `TestS10AnEmptiedFollowerDoesNotSpeakForTheSwapThatItWitnessed` requires the wait. That page's options apply here too.
 
+**Narrowed.** A restart of the store now means that a control member started while the others had no majority without it. One member of three that restarts beside two which run on [no longer counts](../check-in-before-voting.md).
+
 **Test.** `TestAnEmptiedFollowerBesideADeadPrimaryStopsNoShard` is expected to fail.

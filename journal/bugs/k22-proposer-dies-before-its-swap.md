@@ -17,4 +17,6 @@ Status: open, where no running member is sure to be in the forgotten config.
 | So many old witnesses have freed their copies that half are silent. | No. They keep their intents, but a node with no copy answers no canvass. A story in which five holders become four waited under 10 seeds of 25. |
 | The members that it meant to keep are all in one region. | No. The successor would have to enlist a far joiner that holds all commits of both configs. |
 
+**Narrowed.** A restart of the store now means that a control member started while the others had no majority without it. One member of three that restarts beside two which run on [no longer counts](../check-in-before-voting.md).
+
 **Test.** `TestP5OutlastsAProposerThatDiesBeforeItsSwap` is of the second case, and is expected to fail. `TestFaults` reports a random run as this bug if a node logged the wait during that fault, and every check holds outside it.

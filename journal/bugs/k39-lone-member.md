@@ -30,8 +30,10 @@ A second reader found that this proves some wait, but not these two. A third rea
 | One follower, in a group of six | Two members and two followers | The same |
 | Every follower, after the whole store has restarted | Two members | Evict it before that restart, and on three hosts confirm writes |
 
-In the first two, the store has not restarted yet, but nobody knows that it will not. `TestS10TwoMembersGoOnWithMostNodesAfterARestartOfTheStore` plays their other side. What is not forced is the second wait after a restart of a minority of the store, where that has decided no election.
+In the first two, the store has not restarted yet, but nobody knows that it will not. `TestS10TwoMembersGoOnWithMostNodesAfterARestartOfTheStore` plays their other side.
 
 A witness must save the intent, so one whose disk hangs counts as down. The tester of the protocol's fixes showed that with four hung disks of six. In the simulator `status` gives the same reason, and `TestP5OutlastsFourHungDisksOfSix` shows the wait.
+
+**Narrowed.** A restart of the store now means that a control member started while the others had no majority without it. One member of three that restarts beside two which run on [no longer counts](../check-in-before-voting.md). The first wait, for half of the witnesses, is unchanged.
 
 `TestP5NeedsOnlyOneMemberAndTwoFollowers` and `TestP5OutlastsTwoMembersThatDieAsTheStoreRestarts` show it. `TestS10ALoneMemberWaitsForHalfOfTheNodes` and `TestAnOperatorVouchesForNodesThatAreGone` check what `status` says.

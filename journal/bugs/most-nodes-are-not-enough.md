@@ -18,4 +18,6 @@ The two counts must add up to more than the group, so lowering one means raising
 | A bare majority is enough after a restart. | The wait ends. But the second run's epoch was given out again under 25 seeds of 25. |
 | The same, and the half that witnesses a swap is rounded up. | The wait ends, and moves to a lone member, which then needs three nodes of five or four of seven with no fault of the store. Six stories of 143 failed, each because two nodes of five no longer took over. The manual promises that they do, and a node of the last release would still swap with the smaller half. |
 
+**Narrowed.** A restart of the store now means that a control member started while the others had no majority without it. One member of three that restarts beside two which run on [no longer counts](../check-in-before-voting.md).
+
 **Tests.** `TestThreeOfFiveFailOverAsTheStoreRestarts` is expected to fail, and requires that starting the follower ends the wait. `TestS10ThreeOfFiveWaitForTwoThatConfirmedAWrite` plays the second run, and fails with the first option.

@@ -16,4 +16,6 @@ Status: open.
 
 A group of six does not wait here. Nor does one whose control store keeps its majority, since the member is then replaced first.
 
+**Not narrowed** by [the check-in of control members](../check-in-before-voting.md), since the store has no majority meanwhile.
+
 **Test.** `TestOneRebootBesideADeadFollowerStopsNoShard` is expected to fail.

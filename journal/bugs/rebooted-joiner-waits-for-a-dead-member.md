@@ -15,4 +15,6 @@ The intents are the same in both runs, and a restored disk looks like a rebooted
 The shard also waits if the first swap was only intended and never sent, as when the store was down already. The proposer knows that, although its intent does not say so.
 And where a write needs three disks, a follower would have seen the takeover, so a shard might go on once they have all answered.
 
+**Narrowed.** A restart of the store now means that a control member started while the others had no majority without it. One member of three that restarts beside two which run on [no longer counts](../check-in-before-voting.md).
+
 **Test.** `TestAFailoverOutlastsARebootedJoinerAfterBothSecondariesFailed` is expected to fail.

@@ -16,4 +16,6 @@ But it names the runs that it speaks for only to the store, when it vouches. Its
 | Believe that answer from any run | Built in the simulator. It ends the wait in both groups, and the stories of S9, S10, S13 and S19 and the random rollbacks still passed. But a folder that has gone back with its note shows no gap either, although the config lists a later run. Such a member hid its own takeover, and the epoch was given out twice under ten seeds of ten. `TestS10AMembersOldFolderDoesNotSpeakForALaterRun` now guards against that. |
 | Name the runs in the answer too | Not built. It would probably end the wait, which is therefore not forced. It changes a message and the rule on which S10 rests, where the first option's loss got past every existing test. |
 
+**Narrowed.** A restart of the store now means that a control member started while the others had no majority without it. One member of three that restarts beside two which run on [no longer counts](../check-in-before-voting.md).
+
 **Test.** `TestARestartedMemberNeedNotReachARestartedStore` is expected to fail.

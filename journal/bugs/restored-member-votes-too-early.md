@@ -1,6 +1,6 @@
 # A restored control member votes before it has recorded its restart
 
-Status: open.
+Status: fixed.
 
 **Found by** reading the roll call, and then shown with three real members in one process, in three runs of three.
 
@@ -16,8 +16,8 @@ Its comparison of keys finds nothing until the leader has written something else
 But 4 of the package's 142 tests failed: those of members that have moved, that cannot reach each other on those ports, or that have gone back together. It was not kept.
 Nor would it close the bug with five members. The restored one and the leader that it has told can both die, after that leader has replaced the swap in the others' logs.
 
-**What would close it.** A member whose log is cut back, or that is ahead of its leader, would have to record a restart before it answers a roll call. etcd reports neither, and most cuts of a leader would then count as restarts, after which failovers wait for more nodes.
+**Fix.** A restarted member [checks in with the others](../check-in-before-voting.md) before it votes. That page has the argument, and what it leaves out.
 
-**Way around it.** Start a restored control member with an empty folder. It then joins as a new one, and votes only once it has caught up.
+**Cost.** A member that the others need for a quorum starts up to 3 s later.
 
-**Test.** `TestARestoredMemberVotesBeforeItRecordsItsRestart` is expected to fail.
+**Test.** `TestRestoredMembersCannotVoteASwapAwayUnnoticed`, with three members and with five.

@@ -15,4 +15,6 @@ The shard escapes if the other secondary fetches them first, or if the primary r
 
 **Left to try.** A primary that was away could log nothing while any answering node's log goes further, so that a secondary fetches the rest and takes over. Its confirmation asks for no logs today, and that was not built.
 
+**Narrowed.** A restart of the store now means that a control member started while the others had no majority without it. One member of three that restarts beside two which run on [no longer counts](../check-in-before-voting.md).
+
 **Test.** `TestAResumedPrimaryGoesOnBesideAMemberThatIsAhead` is expected to fail. It also requires that an accepted loss ends the wait.

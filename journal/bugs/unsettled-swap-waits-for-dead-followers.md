@@ -8,4 +8,6 @@ Status: open.
 
 **Why it stays.** In a second run the swap lands, the joiner takes over with those followers and confirms a write, and the store is restored. The members see the same in both runs, and in the second the silent nodes hold a confirmed write. `TestS10AnUnheardWinMayHaveSeatedAJoiner` plays that run.
 
+**Narrowed.** A restart of the store now means that a control member started while the others had no majority without it. One member of three that restarts beside two which run on [no longer counts](../check-in-before-voting.md).
+
 **Test.** `TestThreeMembersGoOnWithoutTheFollowersOfAnUnsettledSwap` is expected to fail.
