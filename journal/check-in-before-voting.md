@@ -75,7 +75,7 @@ These are from real processes on three shared processors, under writes. A member
 
 If the others have no quorum without it, a member waits 3 s for the promise of one that has run on. The store is down for that much longer.
 
-With three and with five members, the store was upgraded from `6e8a7280` one member at a time, restarted whole while mixed, and taken back. A primary was killed at each of five stages. No write waited over 2 s with three members, and no read was wrong.
+With three and with five members, the store was upgraded from `6e8a7280` one member at a time, restarted whole while mixed, and taken back. A primary was killed at each of five stages. No write waited over 2 s, and no read was wrong. In the store of five, one start of the old release on the way back took 5.5 s, and every other under 2.8 s.
 
 Eight of the nine stops are narrower, and none is closed. Each begins with a recorded restart, which now takes a store that had no majority without the member. [The ninth](bugs/one-reboot-beside-a-dead-follower-stops-the-shard.md) took that already. Their stories restart the whole store, and still show.
 

@@ -32,7 +32,7 @@ A second reader found that this proves some wait, but not these two. A third rea
 
 In the first two, the store has not restarted yet, but nobody knows that it will not. `TestS10TwoMembersGoOnWithMostNodesAfterARestartOfTheStore` plays their other side.
 
-A witness must save the intent, so one whose disk hangs counts as down. The tester of the protocol's fixes showed that with four hung disks of six. In the simulator `status` gives the same reason, and `TestP5OutlastsFourHungDisksOfSix` shows the wait.
+A witness must save the intent, so one whose disk hangs counts as down. The tester of the protocol's fixes showed that with four hung disks of six. `status` then says that the nodes answer but have not saved the change, and `TestP5OutlastsFourHungDisksOfSix` shows the wait.
 
 **Narrowed.** A restart of the store now means that a control member started while the others had no majority without it. One member of three that restarts beside two which run on [no longer counts](../check-in-before-voting.md). The first wait, for half of the witnesses, is unchanged.
 
