@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -333,4 +334,22 @@ func BenchmarkNoteSynced(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
+}
+
+// FuzzNote puts the bytes in the folder's own note, in another of this format, and in one of an earlier release.
+func FuzzNote(f *testing.F) {
+	for size := range noteHeadBytes + 2 {
+		f.Add(bytes.Repeat([]byte{1}, size))
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		dir := ownNotePlace(t)
+		runUntil(t, dir, 0, 100)
+		for _, path := range []string{notes(t)[0], filepath.Join(notePlace(), "a"+noteSuffix), filepath.Join(notePlace(), "a.note1")} {
+			must(t, os.WriteFile(path, text, 0o600))
+		}
+		second := runUntil(t, dir, 100, 200)
+		if folder, _ := startNoted(t, dir, 200); !folder.Whole(second) {
+			t.Error("the note does not vouch for a later run")
+		}
+	})
 }

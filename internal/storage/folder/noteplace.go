@@ -134,9 +134,10 @@ func lockNote(place *os.Root, name string, flags int) (*os.File, error) {
 // readNote returns a note's head and its folder's path, or zeros.
 func readNote(place *os.Root, name string) (head noteHead, path string) {
 	text, _ := place.ReadFile(name)
-	if _, err := binary.Decode(text, binary.LittleEndian, &head); err != nil {
+	if len(text) < noteHeadBytes {
 		return noteHead{}, ""
 	}
+	_, _ = binary.Decode(text, binary.LittleEndian, &head) // It needs no more than noteHeadBytes.
 	return head, string(text[noteHeadBytes:])
 }
 
@@ -145,8 +146,11 @@ func changeIdleNotes(place *os.Root, chosen func(name string, head noteHead, pat
 	entries, err := os.ReadDir(place.Name())
 	for _, entry := range entries {
 		name := entry.Name()
+		if !strings.HasSuffix(name, noteSuffix) {
+			continue
+		}
 		// One with no folder yet is just being made.
-		if head, path := readNote(place, name); !strings.HasSuffix(name, noteSuffix) || head.Folder == 0 || !chosen(name, head, path) {
+		if head, path := readNote(place, name); head.Folder == 0 || !chosen(name, head, path) {
 			continue
 		}
 		if file, busy := lockNote(place, name, 0); busy == nil {
