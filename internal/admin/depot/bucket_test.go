@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -57,6 +58,34 @@ func TestNoBucketLetsAFileBeCreatedTwice(t *testing.T) {
 		must(t, s.Create(t.Context(), "a", []byte("first")))
 		if err := s.Create(t.Context(), "a", []byte("second")); !errors.Is(err, fs.ErrExist) {
 			t.Errorf("in a bucket that %s, a second creation gave %v", conditions, err)
+		}
+		wantFile(t, s, "a", []byte("first"))
+	}
+}
+
+func TestABucketThatForbidsOverwritingTakesNewFiles(t *testing.T) {
+	t.Parallel()
+	for rule, forbids := range map[string]func(exists, onlyNew bool) bool{
+		"a retention that follows the conditions":  func(exists, onlyNew bool) bool { return exists && !onlyNew },
+		"a retention that precedes the conditions": func(exists, _ bool) bool { return exists },
+		"a policy that demands the condition":      func(_, onlyNew bool) bool { return !onlyNew },
+	} {
+		server, written := depottest.Start(t, depottest.Obeys), new(sync.Map)
+		server.Handle(func(r depottest.Request) depottest.Answer {
+			if r.Method == http.MethodPut || r.Method == http.MethodDelete {
+				if _, exists := written.LoadOrStore(r.Key, true); forbids(exists, r.Header.Get("If-None-Match") != "") {
+					return depottest.Refusal(http.StatusForbidden, "RetentionPolicyNotMet")
+				}
+			}
+			return server.Do(r)
+		})
+		s, err := depot.Unlock(t.Context(), server.Bucket(t, "p"), secret, depot.ToWrite)
+		if err != nil {
+			t.Fatalf("under %s: %v", rule, err)
+		}
+		must(t, s.Create(t.Context(), "a", []byte("first")))
+		if err := s.Create(t.Context(), "a", []byte("second")); !errors.Is(err, fs.ErrExist) {
+			t.Errorf("under %s, a second creation gave %v", rule, err)
 		}
 		wantFile(t, s, "a", []byte("first"))
 	}

@@ -83,8 +83,21 @@ func (b *bucket) Fences(ctx context.Context) (bool, error) {
 	if known := b.fences.Load(); known != nil {
 		return *known, nil
 	}
+	fences, err := b.probe(ctx)
+	if err == nil {
+		b.fences.Store(&fences)
+	}
+	return fences, err
+}
+
+// probe needs no more than the right to make a new file, which is all that an archiver must have.
+func (b *bucket) probe(ctx context.Context) (fences bool, _ error) {
 	name, data := "probe."+rand.Text()+durable.DraftSuffix, sectionOf([]byte("\n"))
-	if err := b.put(ctx, name, data, minio.PutObjectOptions{}); err != nil {
+	switch err := b.put(ctx, name, data, onlyOver(Absent)); {
+	case isUnsupported(err):
+		b.refusesConditions.Store(true)
+		return false, nil
+	case err != nil && !errors.Is(err, fs.ErrExist): // The file exists if an answer was lost.
 		return false, err
 	}
 	defer func() { _ = b.Remove(ctx, name) }() // The storage may allow no deletes.
@@ -92,21 +105,29 @@ func (b *bucket) Fences(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	fences := true
 	for _, over := range []Version{Absent, Version(strings.Repeat("0", 2*md5.Size)), present} {
 		switch err := b.put(ctx, name, data, onlyOver(over)); {
 		case err == nil || errors.Is(err, fs.ErrExist):
-			fences = fences && (err == nil) == (over == present)
-		case !isUnsupported(err):
-			return false, err
-		default:
-			if fences = false; over == Absent {
-				b.refusesConditions.Store(true)
+			if (err == nil) != (over == present) {
+				return false, nil
 			}
+		case isUnsupported(err):
+			return false, nil
+		case isForbidden(err):
+			// A ban on overwriting stops a late write too. But if it comes before the
+			// condition, a repeated write learns that its file exists only by looking.
+			return over != Absent, nil
+		default:
+			return false, err
 		}
 	}
-	b.fences.Store(&fences)
-	return fences, nil
+	return true, nil
+}
+
+// isForbidden reports a refusal such as that of a retention rule.
+func isForbidden(err error) bool {
+	answer, _ := errors.AsType[minio.ErrorResponse](err)
+	return (answer.StatusCode == http.StatusForbidden || answer.StatusCode == http.StatusConflict) && !errors.Is(err, ErrCredentials)
 }
 
 func isUnsupported(err error) bool {
