@@ -58,7 +58,10 @@ groups:
           summary: "{{ $labels.instance }} does not answer"
 
       - alert: CascadeNoNodes
-        expr: absent(up{job="cascade"} == 1)
+        # Service discovery drops the series of a target that is gone, so this remembers each cluster for an hour.
+        expr: >
+          group by (cluster) (present_over_time(up{job="cascade"}[1h])) unless on (cluster) up{job="cascade"} == 1
+          or absent_over_time(up{job="cascade"}[1h])
         for: 1m
         labels: {severity: page}
         annotations:
@@ -122,7 +125,9 @@ groups:
   - name: cascade-gateway
     rules:
       - alert: CascadeGatewayDown
-        expr: up{job="cascade-gateway"} == 0
+        expr: >
+          up{job="cascade-gateway"} == 0
+          or group by (cluster) (present_over_time(up{job="cascade-gateway"}[1h])) unless on (cluster) up{job="cascade-gateway"}
         for: 2m
         labels: {severity: ticket}
         annotations:
@@ -151,7 +156,9 @@ groups:
   - name: cascade-archiver
     rules:
       - alert: CascadeArchiveBehind
-        expr: up{job="cascade-archiver"} == 0 or cascade_archive_lag_seconds > 10
+        expr: >
+          up{job="cascade-archiver"} == 0 or cascade_archive_lag_seconds > 10
+          or group by (cluster) (present_over_time(up{job="cascade-archiver"}[1h])) unless on (cluster) up{job="cascade-archiver"}
         for: 1m
         labels: {severity: page}
         annotations:

@@ -54,6 +54,26 @@ tests:
           - {labels: '{alertname="CascadeNoNodes"}', value: 1}
           - {labels: '{alertname="CascadeNodeDown"}', value: 1}
 
+  - name: a cluster that is lost beside a live one pages, whether its targets fail or vanish
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cascade",cluster="live",instance="a"}', values: 1x20}
+      - {series: 'up{job="cascade-gateway",cluster="live",instance="replaced"}', values: 1x4 stale}
+      - {series: 'up{job="cascade-gateway",cluster="live",instance="new"}', values: _x5 1x15}
+      - {series: 'up{job="cascade-archiver",cluster="live",instance="a"}', values: 1x20}
+      - {series: 'up{job="cascade",cluster="failed",instance="b"}', values: 1x4 0x15}
+      - {series: 'up{job="cascade",cluster="gone",instance="c"}', values: 1x4 stale}
+      - {series: 'up{job="cascade-gateway",cluster="gone",instance="c"}', values: 1x4 stale}
+      - {series: 'up{job="cascade-archiver",cluster="gone",instance="c"}', values: 1x4 stale}
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="CascadeNoNodes",cluster="failed"}', value: 1}
+          - {labels: '{alertname="CascadeNoNodes",cluster="gone"}', value: 1}
+          - {labels: '{alertname="CascadeGatewayDown",cluster="gone"}', value: 1}
+          - {labels: '{alertname="CascadeArchiveBehind",cluster="gone"}', value: 1}
+
   - name: one failover of many shards is quiet, and a failing disk is not
     interval: 1m
     input_series:
