@@ -2,8 +2,11 @@ package clock
 
 import (
 	"encoding/binary"
+	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 )
@@ -41,13 +44,42 @@ func TestTheHypervisorsCounterIsReadAfreshEachTime(t *testing.T) {
 	}
 	set(0, 0x4b4c4356)
 	set(104, 7)
-	if got := openVMClock(path).resumes(); got != 0 {
-		t.Errorf("a device without the counter's flag gave %d", got)
+	if mapped, err := openVMClock(path); mapped.resumes() != 0 || !errors.Is(err, errNoCounter) {
+		t.Errorf("a device without the counter's flag gave %d and %v", mapped.resumes(), err)
 	}
 	set(24, 1<<8)
-	mapped := openVMClock(path)
+	mapped, err := openVMClock(path)
+	if err != nil {
+		t.Fatal(err)
+	}
 	before := mapped.resumes()
 	if set(104, 8); before == 0 || mapped.resumes() == before {
 		t.Errorf("the counter went from %d to %d", before, mapped.resumes())
+	}
+}
+
+func TestTheLogSaysWhetherTheHypervisorIsHeard(t *testing.T) {
+	for unusable, want := range map[error]string{
+		nil:              `INFO msg="the hypervisor will tell`,
+		os.ErrNotExist:   `INFO msg="only the clocks`,
+		os.ErrPermission: `WARN msg="only the clocks`,
+	} {
+		var log strings.Builder
+		logHypervisor(slog.New(slog.NewTextHandler(&log, nil)), unusable)
+		if !strings.Contains(log.String(), want) {
+			t.Errorf("for %v it logged %s", unusable, &log)
+		}
+	}
+}
+
+// PrivateDevices gives a service a /dev of its own, and forbids every real device.
+func TestTheShippedUnitsLetTheHypervisorsDeviceThrough(t *testing.T) {
+	for _, role := range []string{"node", "control"} {
+		unit, err := os.ReadFile("../../../deploy/cascade-" + role + ".service")
+		for _, line := range []string{"BindReadOnlyPaths=-" + vmClockPath, "DeviceAllow=" + vmClockPath + " r"} {
+			if !strings.Contains(string(unit), "\n"+line+"\n") {
+				t.Errorf("the %s unit lacks %s: %v", role, line, err)
+			}
+		}
 	}
 }

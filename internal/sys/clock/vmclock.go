@@ -2,6 +2,8 @@ package clock
 
 import (
 	"encoding/binary"
+	"errors"
+	"log/slog"
 	"os"
 	"sync/atomic"
 	"unsafe"
@@ -23,23 +25,42 @@ const (
 	vmClockCountAt = 104
 )
 
-var hypervisor = openVMClock("/dev/vmclock0")
+const vmClockPath = "/dev/vmclock0"
 
-func openVMClock(path string) vmClock {
+var hypervisor, errNoHypervisor = openVMClock(vmClockPath)
+
+var errNoCounter = errors.New("the device has no generation counter")
+
+func openVMClock(path string) (vmClock, error) {
 	device, err := os.Open(path)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	defer device.Close()
 	page, err := unix.Mmap(int(device.Fd()), 0, os.Getpagesize(), unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	if string(page[:len(vmClockMagic)]) != vmClockMagic || binary.LittleEndian.Uint64(page[vmClockFlagsAt:])&vmClockCounts == 0 {
 		_ = unix.Munmap(page) // At worst a page stays mapped.
-		return nil
+		return nil, errNoCounter
 	}
-	return page
+	return page, nil
+}
+
+// LogHypervisor tells the operator whether this process can read the machine's Resumes.
+func LogHypervisor(logger *slog.Logger) { logHypervisor(logger, errNoHypervisor) }
+
+func logHypervisor(logger *slog.Logger, unusable error) {
+	const without = "only the clocks can show that this machine was resumed from a snapshot"
+	switch {
+	case unusable == nil:
+		logger.Info("the hypervisor will tell if this machine is resumed from a snapshot", "device", vmClockPath)
+	case errors.Is(unusable, os.ErrNotExist) || errors.Is(unusable, errNoCounter):
+		logger.Info(without, "device", vmClockPath, "reason", unusable)
+	default: // The machine has the device, so the operator can mend this.
+		logger.Warn(without, "device", vmClockPath, "reason", unusable)
+	}
 }
 
 // resumes reads the low half of the counter, which one load gets whole on any processor.
