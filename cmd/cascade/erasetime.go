@@ -2,12 +2,16 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/server/node"
 )
 
 const eraseHelp = "how long deleted data may stay on a node's disk (default 168h)"
+
+const leastEraseTimeInTests = 10 * time.Second
 
 // eraseTime is the value of --erase-within.
 type eraseTime time.Duration
@@ -22,9 +26,13 @@ func (t *eraseTime) String() string {
 }
 
 func (t *eraseTime) Set(text string) error {
+	least := node.MinEraseWithin
+	if os.Getenv(devcluster.ShortErasureVariable) != "" {
+		least = leastEraseTimeInTests
+	}
 	within, err := time.ParseDuration(text)
-	if err != nil || within < node.MinEraseWithin {
-		return fmt.Errorf("it must be a time of at least %v, such as 24h", node.MinEraseWithin)
+	if err != nil || within < least {
+		return fmt.Errorf("it must be a time of at least %v, such as 24h, since the disks keep a write's reply for some minutes", least)
 	}
 	*t = eraseTime(within)
 	return nil

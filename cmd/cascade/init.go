@@ -42,14 +42,20 @@ func newInitCommand() *cobra.Command {
 		Short: "Make a cluster's credentials",
 		Long: `Make everything that a cluster needs beyond loopback: a certificate authority,
 credentials for any number of nodes, control members and gateways, and three clients' tokens.
-It needs no host names, prints no secret and never overwrites. Without
---node-hosts and --gateway-hosts, the keys of both can sign for any host.`,
-		Args: cobra.NoArgs,
+It prints no secret and never overwrites. It needs --node-hosts and --gateway-hosts,
+which limit what a stolen key can pose as, or else --any-host.`,
+		Example: "  cascade init --node-hosts 10.0.0.0/16 --gateway-hosts redis.example.com",
+		Args:    cobra.NoArgs,
 	}
 	master := masterFlag(cmd)
 	var reach auth.Reach
 	reachFlags(cmd, &reach)
+	anyHost := cmd.Flags().Bool("any-host", false, "let the keys of nodes and gateways sign for any host, as for a trial")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *anyHost == reach.Limited() {
+			return errors.New("give either --node-hosts and --gateway-hosts, which list how clients reach each role, " +
+				"or --any-host, with which a stolen key of a node or a gateway can pose as any host")
+		}
 		if err := master.InitFor(reach); err != nil {
 			return err
 		}

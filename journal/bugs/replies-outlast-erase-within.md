@@ -1,6 +1,6 @@
 # Popped members stayed among a quiet shard's receipts
 
-Status: fixed for a setting of 11 minutes or more. [The rest is open](short-erasure-keeps-replies.md).
+Status: fixed for a setting of 11 minutes or more. [A shorter one is refused](short-erasure-keeps-replies.md).
 
 The tester of storage found the values of `SPOP`, `ZPOPMIN` and a transaction that read and deleted a hash in every node's state, 216 s later with `--erase-within 10s`. The results of increments stayed likewise.
 

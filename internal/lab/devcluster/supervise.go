@@ -151,3 +151,8 @@ func (p *Process) keepRunning(ctx context.Context, log *slog.Logger) {
 		}
 	}
 }
+
+// ShortErasureVariable names the environment variable that lets a node take an --erase-within of seconds, so that
+// a test sees purges soon. It is unset outside tests, since the replies to writes outlast such a setting.
+// See journal/bugs/short-erasure-keeps-replies.md.
+const ShortErasureVariable = "CASCADE_TEST_SHORT_ERASURE"

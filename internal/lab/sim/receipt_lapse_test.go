@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -48,16 +47,13 @@ func TestALaterReplyDoesNotProlongAnEarlierOne(t *testing.T) {
 }
 
 func TestAReplyLeavesWithinTheShortestTimeForErasure(t *testing.T) {
-	bug := knownbug.Always(t, "short-erasure-keeps-replies", "still have the increment's reply")
 	c, id, primary := shardWithAReply(t)
 	c.advance(time.Second)
 	kept := watchLastReply(c.byID[primary], id)
 	c.writeOnce(id, primary, shard.Op{Value: []byte("new")})
-	if c.advance(10 * time.Second); kept() {
-		bug.Error("the copies still have the increment's reply, 10 s after its value was overwritten")
-	}
-	if c.advance(6 * time.Minute); kept() {
-		t.Error("the reply outlasts six minutes")
+	const lapse = 11 * time.Minute / 3 // The rest of the shortest --erase-within is for a purge.
+	if c.advance(lapse - time.Second); kept() {
+		t.Errorf("the reply outlasts %v", lapse)
 	}
 }
 

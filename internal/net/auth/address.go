@@ -19,7 +19,7 @@ type ExposedError struct {
 
 func (e *ExposedError) Error() string {
 	return fmt.Sprintf("refusing to listen on %q without credentials, since other machines could reach it.\n"+
-		"Run \"cascade init\" once for the cluster, copy %s/%s to this machine, and name that folder with %s",
+		"Run \"cascade init\" once with the cluster's hosts, copy %s/%s to this machine, and name that folder with %s",
 		e.Addr, DefaultDir, e.Role, e.Flag)
 }
 

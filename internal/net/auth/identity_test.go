@@ -64,7 +64,7 @@ func TestNoSpellingLetsANodeSignForTheControlStore(t *testing.T) {
 }
 
 func TestKeysThatWereMadeWithoutHostsSignForNoStranger(t *testing.T) {
-	bug, master := knownbug.Always(t, "keys-without-hosts", "signed for a stranger's host"), authtest.Init(t)
+	bug, master := knownbug.Limit(t, "keys-without-hosts", "signed for a stranger's host"), authtest.Init(t)
 	for _, role := range []auth.Role{auth.Node, auth.Gateway} {
 		if passesFor(t, master, signedBy(t, master, role, "example.com"), "example.com") {
 			bug.Errorf("a %s's key signed for a stranger's host", role)

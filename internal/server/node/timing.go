@@ -33,9 +33,11 @@ const (
 
 // For expunge.go.
 const (
-	// Bounds on Options.EraseWithin.
+	// DefaultEraseWithin is that of Options.EraseWithin.
 	DefaultEraseWithin = 7 * 24 * time.Hour
-	MinEraseWithin     = 10 * time.Second
+	// MinEraseWithin is the shortest that can be kept. A write's reply may hold deleted data, and stays for three
+	// and a half minutes to answer a repeat. A purge may then take two thirds of the setting to come and to finish.
+	MinEraseWithin = 11 * time.Minute
 	// maxPurgePoll bounds the wait for a purge that is due, or that has failed.
 	maxPurgePoll = time.Minute
 )

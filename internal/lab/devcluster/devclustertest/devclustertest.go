@@ -71,6 +71,9 @@ func Start(t testing.TB, o devcluster.Options) *devcluster.Cluster {
 	if o.Dir == "" {
 		o.Dir = t.TempDir()
 	}
+	if err := os.Setenv(devcluster.ShortErasureVariable, "1"); err != nil { //nolint:usetesting // Parallel tests may not call t.Setenv.
+		t.Fatal(err)
+	}
 	c, err := devcluster.Start(t.Context(), o)
 	if err != nil {
 		t.Fatal(err)
