@@ -102,7 +102,8 @@ func (s *redisSource) options(cmd *cobra.Command, target *clusterFlag, cluster *
 			}
 			return cascade.Dial(ctx, seeds, cascade.Options{Credentials: target.credentials, Timeout: route.MaxWriteTimeout})
 		},
-		Now: func() shard.WallTime { return cmp.Or(router.TimeOfDay(0), clock.Wall()) },
+		AskTime: cluster.AskTime,
+		Now:     func() shard.WallTime { return cmp.Or(router.TimeOfDay(0), clock.Wall()) },
 	}
 	if level, result := router.Level(ctx, route.Plan{}); result.Err != nil {
 		return o, result.Err

@@ -44,6 +44,9 @@ func (c *Cluster) now() shard.WallTime {
 	return cmp.Or(c.router.TimeOfDay(0), clock.Wall())
 }
 
+// AskTime returns the time of day on which two hosts agree. It is no earlier than that of the call.
+func (c *Cluster) AskTime(ctx context.Context) (shard.WallTime, error) { return c.askTime(ctx, 0) }
+
 // askTime waits for a node whose time of day another host has confirmed. It returns one that is no earlier than that of the call.
 func (c *Cluster) askTime(ctx context.Context, id shard.ID) (shard.WallTime, error) {
 	verb := wire.AgreedTime

@@ -33,6 +33,9 @@ func (f *follower) conclude(ctx context.Context) error {
 		end, evicting, err = f.check(ctx)
 	}
 	if err == nil {
+		err = f.checkSkew(ctx)
+	}
+	if err == nil {
 		if err = f.witnesses.confirm(ctx, &f.source, end); err == nil {
 			err = f.compared.meet(ctx)
 		}
@@ -83,7 +86,7 @@ func (f *follower) checkUnwritten(ctx context.Context) error {
 		return nil
 	}
 	now, err := f.source.do(ctx, "TIME")
-	if err == nil && f.late.deletedUntil > timeIn(now)+shard.WallTime(expirySlack.Milliseconds()) {
+	if err == nil && f.late.deletedUntil > f.skew.move(timeIn(now))+shard.WallTime(expirySlack.Milliseconds()) {
 		return stillWritten([]byte("DEL"), f.late.deletedKey)
 	}
 	return err

@@ -78,10 +78,10 @@ func (d *dump) questions() [][]string {
 	return [][]string{{"TIME"}, {"PTTL", string(d.Name)}, {"DUMP", string(d.Name)}, {"ROLE"}}
 }
 
-func (d *dump) fill(replies value) (err error) {
+func (d *dump) fill(replies value, skew skew) (err error) {
 	now, lifetime := replies.at(0), replies.at(1).number()
 	if d.payload, d.ExpiresAt = replies.at(2).text, 0; lifetime >= 0 {
-		d.ExpiresAt = timeIn(now) + shard.WallTime(lifetime)
+		d.ExpiresAt = skew.move(timeIn(now) + shard.WallTime(lifetime))
 	}
 	d.at, err = offsetIn(replies.at(3))
 	return err
@@ -104,7 +104,7 @@ func (f *follower) askAbout(ctx context.Context, dumps []*dump, before, after []
 func (f *follower) fetchInTransactions(ctx context.Context, dumps []*dump) error {
 	replies, err := f.askAbout(ctx, dumps, [][]string{{"MULTI"}}, [][]string{{"EXEC"}})
 	for i := 0; i < len(dumps) && err == nil; i++ {
-		err = dumps[i].fill(replies[i][len(replies[i])-1])
+		err = dumps[i].fill(replies[i][len(replies[i])-1], f.skew)
 	}
 	return err
 }
@@ -118,7 +118,7 @@ func (f *follower) fetchBetweenWrites(ctx context.Context, dumps []*dump) error 
 		var torn []*dump
 		for i := 0; i < len(dumps) && err == nil; i++ {
 			before, notPrimary := offsetIn(replies[i][0])
-			if err = cmp.Or(notPrimary, dumps[i].fill(value{items: replies[i][1:]})); dumps[i].at != before {
+			if err = cmp.Or(notPrimary, dumps[i].fill(value{items: replies[i][1:]}, f.skew)); dumps[i].at != before {
 				torn = append(torn, dumps[i])
 			}
 		}

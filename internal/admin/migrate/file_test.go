@@ -108,6 +108,10 @@ func TestImportOfAFile(t *testing.T) {
 		t.Errorf("a hash expires at %v", got)
 	}
 
+	old := filepath.Join(t.TempDir(), "old.rdb") // Its one key expired a second after it was saved.
+	must(t, os.WriteFile(old, []byte("REDIS0004\xfa\x05ctime\x011\xfd\x02\x00\x00\x00\x00\x01k\x01v\xff"), 0o600))
+	cluster.startImport(t, "--from", old).expect(0, "1 keys have expired", "its server's clock was slow")
+
 	// Only the cluster's clock says whether a key may have expired.
 	for now, expired := range map[shard.WallTime]bool{clock.Wall(): false, 4102444900000: true} {
 		router, err := route.Dial(ctx, cluster.Addrs(), route.Options{})

@@ -24,6 +24,7 @@ type follower struct {
 	replica   replica
 	commands  chan value
 	lag       lag
+	skew      skew
 
 	at       offset // The end of the last command taken.
 	selected rdb.Database
@@ -46,6 +47,9 @@ func (j *job) newFollower(p primary) *follower {
 func (f *follower) run(ctx context.Context, stop <-chan struct{}) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
+	if err := f.learnSkew(ctx); err != nil {
+		return err
+	}
 	var files [2]*os.File
 	for i := range files {
 		var err error
@@ -66,7 +70,9 @@ func (f *follower) run(ctx context.Context, stop <-chan struct{}) error {
 	}
 	defer helpers.Wait()
 	defer fail(nil)
-	if f.selected, err = f.copySnapshot(ctx, io.NewSectionReader(files[0], 0, size), f.owned, f.stored); err == nil {
+	summary, err := f.copySnapshot(ctx, io.NewSectionReader(files[0], 0, size), f.skew, f.owned, f.stored)
+	if err == nil {
+		f.selected = summary.StreamDatabase
 		err = cmp.Or(files[0].Truncate(0), f.follow(ctx, stop))
 	}
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -26,6 +27,8 @@ type Options struct {
 	Commit func(context.Context, []shard.Op) (shard.Outcome, shard.Position, error)
 	Dial   func(context.Context) (*cascade.Client, error)
 	Now    func() shard.WallTime // By the cluster's clock, which decides what has expired.
+	// AskTime reads that clock afresh, from a node that another host agrees with. Only FromServer calls it.
+	AskTime func(context.Context) (shard.WallTime, error)
 	// NoCollections says why the cluster cannot hold any yet, or is nil.
 	NoCollections error
 
@@ -91,10 +94,16 @@ func FromFile(ctx context.Context, path string, o Options) (Result, error) {
 	defer file.Close()
 	j := newJob(o, 1)
 	defer j.report(nil)()
-	if _, err = j.copySnapshot(ctx, io.NewSectionReader(file, 0, info.Size()), nil, nil); err != nil {
-		err = fmt.Errorf("%s: %w", path, err)
+	summary, err := j.copySnapshot(ctx, io.NewSectionReader(file, 0, info.Size()), 0, nil, nil)
+	if err != nil {
+		return j.result(), fmt.Errorf("%s: %w", path, err)
 	}
-	return j.result(), err
+	if expired := j.expired.Load(); expired > 0 && summary.SavedAt != 0 { // Only the operator can tell an old file from a slow clock.
+		age := time.Duration(j.Now()-summary.SavedAt) * time.Millisecond
+		fmt.Fprintf(j.Progress, "%d keys have expired, and the file says that it was saved %v ago; if it is newer, its server's clock was slow, so import from that server\n",
+			expired, age.Truncate(time.Second))
+	}
+	return j.result(), nil
 }
 
 // FromServer imports a live server, or all of its cluster. With follow it goes on with the changes. The end of ctx
@@ -153,27 +162,33 @@ func (j *job) test(ctx context.Context, snapshot *io.SectionReader) (rdb.Summary
 	return summary, j.tested.meet(ctx)
 }
 
-// copySnapshot tests a snapshot, stores its keys, and reads them all back. It returns the database in which a stream behind it begins.
-func (j *job) copySnapshot(ctx context.Context, snapshot *io.SectionReader, owned slotSet, stored keySet) (rdb.Database, error) {
+// copySnapshot tests a snapshot, stores its keys, and reads them all back.
+func (j *job) copySnapshot(ctx context.Context, snapshot *io.SectionReader, skew skew, owned slotSet, stored keySet) (rdb.Summary, error) {
 	summary, err := j.test(ctx, snapshot)
 	if err != nil {
-		return 0, err
+		return summary, err
+	}
+	eachKey := func(visit rdb.Visitor) error {
+		return rdb.Read(snapshot, summary, func(key *rdb.Key) error {
+			key.ExpiresAt = skew.move(key.ExpiresAt)
+			return visit(key)
+		})
 	}
 	j.found.Add(summary.Keys)
 	j.libraries.Store(summary.FunctionLibraries) // A cluster's nodes have the same ones.
 	l := loader{round: j.newRound(), stored: stored}
-	_, err = rdb.Read(snapshot, func(key *rdb.Key) error {
+	err = eachKey(func(key *rdb.Key) error {
 		if j.read.Add(1); !owned.has(key.Name) {
 			return j.omissions.addStray(key.Database, key.Name)
 		}
 		return l.store(ctx, key)
 	})
 	if err = cmp.Or(err, l.finish(ctx)); err != nil {
-		return 0, err
+		return summary, err
 	}
 	now := j.Now()
 	differing, err := j.compare(ctx, func(check func(expectation) error) error {
-		_, err := rdb.Read(snapshot, func(key *rdb.Key) error {
+		return eachKey(func(key *rdb.Key) error {
 			if !owned.has(key.Name) || j.omissions.has(key.Database, key.Name) {
 				return nil
 			}
@@ -182,7 +197,6 @@ func (j *job) copySnapshot(ctx context.Context, snapshot *io.SectionReader, owne
 			}
 			return check(expect(key))
 		})
-		return err
 	})
-	return summary.StreamDatabase, cmp.Or(err, j.complain(differing))
+	return summary, cmp.Or(err, j.complain(differing))
 }

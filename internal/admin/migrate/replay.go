@@ -19,6 +19,9 @@ var indexing = []string{
 	"ft.aliasadd", "ft._aliasaddifnx", "ft.aliasdel", "ft._aliasdelifx", "ft.aliasupdate",
 }
 
+// memberExpiring are KeyDB's commands that give a member a lifetime, which its DUMP does not show.
+var memberExpiring = []string{"expiremember", "expirememberat", "pexpirememberat"}
+
 // crosses reports a command that may write to another database than its own.
 func crosses(name string) bool { return name == "move" || name == "copy" }
 
@@ -58,6 +61,9 @@ func (r *replay) take(command value) error {
 	case r.selected == r.Database, crosses(name):
 		r.late.write = words
 	}
+	if slices.Contains(memberExpiring, name) {
+		return r.omissions.add(r.selected, command.at(1).text, "it is "+rdb.ExpiringMembers)
+	}
 	ops := translate(name, words)
 	if len(ops) == 0 || r.selected != r.Database {
 		question := []string{"COMMAND", "GETKEYS", name}
@@ -94,8 +100,12 @@ func (r *replay) takeOp(op shard.Op) error {
 }
 
 func (r *replay) repeat(op shard.Op) {
+	if op.Expiry == shard.ExpiryAt {
+		op.Number = int64(r.skew.move(shard.WallTime(op.Number)))
+	}
 	r.recent.add(op.Key, true)
-	switch r.round.add(op); op.Kind {
+	r.round.add(op)
+	switch op.Kind {
 	case shard.OpPut, shard.OpExpire:
 		if op.Expiry != shard.ExpiryKeep {
 			r.stored.add(op.Key, shard.WallTime(op.Number))

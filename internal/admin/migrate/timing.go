@@ -12,6 +12,8 @@ const (
 	reportEvery = time.Second
 	// expirySlack is how far two readings of one expiry may differ, and two readings of the cluster's clock.
 	expirySlack = 2 * time.Second
+	// ignoredSkew is how far a source's clock may be from the cluster's for its deadlines to be copied exactly.
+	ignoredSkew = 100 * time.Millisecond
 
 	witnessLimit    = 10 * time.Second // For the evidence that a source is still the primary. A replica acknowledges every second.
 	sentinelTimeout = 3 * time.Second

@@ -72,15 +72,36 @@ type Summary struct {
 	Collections             map[Database]int64 // The hashes, sets and sorted sets among the keys. Only Check counts them.
 	// StreamDatabase is the one that the commands behind the snapshot go to, until they select another.
 	StreamDatabase Database
+	SavedAt        shard.WallTime // By its server's clock, or zero.
+
+	// expiringMembers numbers the keys, from 1, whose members have lifetimes in KeyDB. Those follow their key.
+	expiringMembers map[int64]bool
 }
+
+// ExpiringMembers is the Foreign of a key of KeyDB that holds members with lifetimes.
+const ExpiringMembers = "a collection whose members expire"
 
 // ErrOnlyABase reports the snapshot with which an append-only file begins.
 var ErrOnlyABase = errors.New("it is the base of an append-only file, and lacks every write since the last rewrite; import from its server, or run SAVE there and import that file")
 
 var errSlotsArriving = errors.New("it was saved while slots were moving to its server, so it has only some of their keys; save it again while the cluster is at rest")
 
-// Read visits the keys of a snapshot.
-func Read(snapshot *io.SectionReader, visit Visitor) (sum Summary, _ error) {
+// Read visits the keys of a snapshot, given what Check has found in it.
+func Read(snapshot *io.SectionReader, checked Summary, visit Visitor) error {
+	var number int64
+	_, err := scan(snapshot, func(key *Key) error {
+		number++
+		if checked.expiringMembers[number] {
+			key = &Key{Database: key.Database, Name: key.Name, ExpiresAt: key.ExpiresAt, Foreign: ExpiringMembers}
+		}
+		return visit(key)
+	})
+	return err
+}
+
+// scan visits each key without what later records say of it.
+func scan(snapshot *io.SectionReader, visit Visitor) (Summary, error) {
+	sum := Summary{expiringMembers: map[int64]bool{}}
 	r := &reader{in: bufio.NewReaderSize(io.NewSectionReader(snapshot, 0, snapshot.Size()), bufferBytes), left: snapshot.Size()}
 	if err := r.header(); err != nil {
 		return sum, err
@@ -103,6 +124,11 @@ func Read(snapshot *io.SectionReader, visit Visitor) (sum Summary, _ error) {
 			case name == "repl-stream-db":
 				number, _ := strconv.ParseUint(text, 10, 32) // If it is none, the stream selects one.
 				sum.StreamDatabase = Database(number)
+			case name == "ctime":
+				seconds, _ := strconv.ParseUint(text, 10, 32) // It only goes into a hint.
+				sum.SavedAt = shard.WallTime(seconds * 1000)
+			case name == "keydb-subexpire-key":
+				sum.expiringMembers[sum.Keys] = true
 			}
 		case recordIdleTime:
 			r.skipLengths(1)
@@ -156,7 +182,7 @@ func (r *reader) end() error {
 // Check reads all of a snapshot, and tests its checksum if it has one.
 func Check(snapshot *io.SectionReader) (Summary, error) {
 	collections := map[Database]int64{}
-	sum, err := Read(snapshot, func(key *Key) error {
+	sum, err := scan(snapshot, func(key *Key) error {
 		if key.Members != nil {
 			collections[key.Database]++
 		}

@@ -57,7 +57,7 @@ func TestSnapshotsOfRealServers(t *testing.T) {
 			want["array"] = "an array"
 		}
 		got, snapshot := map[string]string{}, open(snapshotOf(t, server))
-		_, err := Read(snapshot, func(key *Key) error {
+		_, err := scan(snapshot, func(key *Key) error {
 			got[string(key.Name)] = describe(key)
 			return nil
 		})
@@ -91,10 +91,28 @@ func FuzzRead(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var visited int64
-		if summary, err := Read(open(data), func(*Key) error { visited++; return nil }); err == nil && summary.Keys != visited {
+		summary, err := scan(open(data), func(key *Key) error { visited++; describe(key); return nil })
+		if err == nil && summary.Keys != visited {
 			t.Errorf("%d of %d keys were visited", visited, summary.Keys)
 		}
+		if _, damaged := Check(open(data)); damaged == nil && err != nil {
+			t.Errorf("it passes the check, and cannot be read: %v", err)
+		}
+		_ = ReadDump(new(Key), data, func(key *Key) error { describe(key); return nil })
 	})
+}
+
+// The records are spelt out from rdbSaveKeyValuePair in KeyDB's source.
+func TestAKeyWhoseMembersExpireInKeyDBIsForeign(t *testing.T) {
+	const lifetime, end = "\xfa\x13keydb-subexpire-key\x01a\xfa\x14keydb-subexpire-when\x041000", "\xff\x00\x00\x00\x00\x00\x00\x00\x00"
+	set := func(name string) string { return "\x02\x01" + name + "\x02\x01a\x01b" }
+	snapshot := open([]byte("REDIS0009" + set("x") + set("y") + lifetime + set("z") + end))
+	var got []string
+	summary, checkErr := Check(snapshot)
+	readErr := Read(snapshot, summary, func(key *Key) error { got = append(got, describe(key)); return nil })
+	if err, want := errors.Join(checkErr, readErr), []string{"set a= b=", ExpiringMembers, "set a= b="}; err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %q and %v, want %q", got, err, want)
+	}
 }
 
 func TestAHashWhoseLastDeadlineHasGoneIsAHash(t *testing.T) {
@@ -113,13 +131,13 @@ func TestRecordsThatTheServersNumberDifferently(t *testing.T) {
 	const keyData, plain, end = "\xf3\x01SPEC\x02\x07\x05\x01x\x00", "\x00\x01k\x01v", "\xff\x00\x00\x00\x00\x00\x00\x00\x00"
 	var got []string
 	visit := func(key *Key) error { got = append(got, describe(key)); return nil }
-	_, redisErr := Read(open([]byte("REDIS0013"+keyData+plain+end)), visit)
+	_, redisErr := scan(open([]byte("REDIS0013"+keyData+plain+end)), visit)
 	dumpErr := ReadDump(new(Key), []byte(keyData+"\x00\x01d\x0d\x00checksum"), visit)
-	_, valkeyErr := Read(open([]byte("VALKEY081\x17\x01p\x01\x02/a\x01\x01f\x01w"+plain+end)), visit)
+	_, valkeyErr := scan(open([]byte("VALKEY081\x17\x01p\x01\x02/a\x01\x01f\x01w"+plain+end)), visit)
 	if err, want := errors.Join(redisErr, dumpErr, valkeyErr), []string{"v", "d", "a path hash", "v"}; err != nil || !slices.Equal(got, want) {
 		t.Errorf("got %q and %v, want %q", got, err, want)
 	}
-	if _, err := Read(open([]byte("VALKEY080\xf3\x03job\x01\x00\x05"+plain+end)), visit); !errors.Is(err, errSlotsArriving) {
+	if _, err := scan(open([]byte("VALKEY080\xf3\x03job\x01\x00\x05"+plain+end)), visit); !errors.Is(err, errSlotsArriving) {
 		t.Errorf("a snapshot with arriving slots gave %v", err)
 	}
 }
