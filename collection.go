@@ -17,7 +17,7 @@ import (
 // Type says what a key holds. Its String is the word that Redis has for it.
 type Type = shard.Type
 
-// The types. All but the first are collections, which need feature level 3. A collection exists
+// The types. All but the first are collections. A collection exists
 // for as long as it has a member. Delete, Expire, CheckOp and DeleteTag work on keys of any type.
 const (
 	TypeString    Type = shard.TypeString
@@ -133,12 +133,14 @@ func (w words) op(opts []WriteOption) Op {
 	if bad != nil {
 		return Op{bad: bad}
 	}
-	return newOp(call.Op(shard.RESP2), opts)
+	op := newOp(call.Op(shard.RESP2), opts)
+	op.runs = call.Command
+	return op
 }
 
-// CommandOp runs any of Redis's commands on hashes, sets and sorted sets, given with its name first. Its
+// CommandOp runs any of Redis's commands on keys that Cascade has, given with its name first. Its
 // result is the command's reply if that is an integer, and any other is in Written.Replies. An error fails
-// the whole batch. A condition concerns the first key.
+// the whole batch. A condition concerns the first key. Those on strings, or on keys of any type, need feature level 5.
 func CommandOp(command []string, opts ...WriteOption) Op { return words{}.with(command...).op(opts) }
 
 // Query runs any of those commands that only reads.
@@ -151,7 +153,7 @@ func query[T any](ctx context.Context, s *Session, w words, opts []ReadOption, c
 	if bad != nil {
 		return Found[T]{}, &Error{Refusal: *bad}
 	}
-	if err := s.client.needLevel3(ctx, wire.ErrNoCollections); err != nil {
+	if err := s.client.require(ctx, call.Command); err != nil {
 		return Found[T]{}, err
 	}
 	req := wire.Request{

@@ -3,8 +3,8 @@ package cascade
 import (
 	"context"
 
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // Level is a cluster's feature level. It rises once every server runs a release that supports it, and never falls.
@@ -20,30 +20,29 @@ func (c *Client) Level(ctx context.Context) (Level, error) {
 	return level, nil
 }
 
-var errNoNotifications = wire.Refuse(wire.Invalid, "notifications need feature level %d; `cascade status` says what the cluster waits for", shard.Level3)
+// mayLack reports that the cluster's level was too low for a command, which may be nil, when the client last heard.
+func (c *Client) mayLack(cmd *command.Command) bool {
+	return cmd != nil && c.router.Layout().Level < cmd.Level
+}
 
-// needLevel3 keeps a request from nodes that would take it for a malformed frame, or refuse it until its deadline.
-func (c *Client) needLevel3(ctx context.Context, otherwise *wire.Refusal) error {
-	if c.router.Layout().Level >= shard.Level3 {
+// require keeps a command from nodes that do not know it, or would refuse it until its deadline.
+func (c *Client) require(ctx context.Context, cmd *command.Command) error {
+	if !c.mayLack(cmd) {
 		return nil
 	}
 	level, err := c.Level(ctx)
-	if err == nil && level < shard.Level3 {
-		return &Error{Refusal: *otherwise}
+	if err == nil && level < cmd.Level {
+		return &Error{Refusal: *command.ErrLevel(cmd.Name, cmd.Level)}
 	}
 	return err
 }
 
-// tooNew returns how to refuse ops unless the level has risen since the client last heard, or nil.
-func (c *Client) tooNew(ops []Op) *wire.Refusal {
+// newestOf returns the command that needs the highest level among those that ops run, or nil.
+func newestOf(ops []Op) (newest *command.Command) {
 	for i := range ops {
-		switch op := &ops[i].op; {
-		case op.Needs() < shard.Level3 || c.router.Layout().Level >= shard.Level3:
-		case op.Kind == shard.OpPublish:
-			return errNoNotifications
-		default:
-			return wire.ErrNoCollections
+		if cmd := ops[i].runs; cmd != nil && (newest == nil || cmd.Level > newest.Level) {
+			newest = cmd
 		}
 	}
-	return nil
+	return newest
 }

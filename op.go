@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -98,9 +99,10 @@ var emptyName = shard.NameRequest(nil)
 
 // Op is one step of a Batch.
 type Op struct {
-	op  shard.Op
-	id  setting[shard.RequestID]
-	bad *wire.Refusal // Why it is invalid, or nil.
+	op   shard.Op
+	id   setting[shard.RequestID]
+	runs *command.Command // Nil unless it is a CommandOp.
+	bad  *wire.Refusal    // Why it is invalid, or nil.
 }
 
 // noVersion is a version that no key has, present or absent.

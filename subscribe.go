@@ -79,9 +79,6 @@ func newListening(router *route.Router) (l listening) {
 
 // Subscribe returns a subscription to any number of channels. See Subscription.Add. The context bounds only this call.
 func (s *Session) Subscribe(ctx context.Context, channels ...string) (*Subscription, error) {
-	if err := s.client.needLevel3(ctx, errNoNotifications); err != nil {
-		return nil, err
-	}
 	sub := &Subscription{client: s.client, inbox: inbox{session: s, ready: make(chan struct{}, 1)}}
 	sub.inbox.open, sub.inbox.end = context.WithCancelCause(s.client.listening.open)
 	sub.channels = s.client.listening.hub.Open(sub.inbox)

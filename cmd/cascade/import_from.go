@@ -105,9 +105,11 @@ func (s *redisSource) options(cmd *cobra.Command, target *clusterFlag, cluster *
 		AskTime: cluster.AskTime,
 		Now:     func() shard.WallTime { return cmp.Or(router.TimeOfDay(0), clock.Wall()) },
 	}
-	if level, result := router.Level(ctx, route.Plan{}); result.Err != nil {
+	level, result := router.Level(ctx, route.Plan{})
+	if result.Err != nil {
 		return o, result.Err
-	} else if level < shard.Level3 {
+	}
+	if o.Level = level; level < shard.Level3 {
 		o.NoCollections = wire.ErrNoCollections
 	}
 	return o, nil

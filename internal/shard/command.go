@@ -15,7 +15,7 @@ const (
 	RESP3 Dialect = 3
 )
 
-// Command is a Redis command on collections, without its first key:
+// Command is a Redis command on keys, without its first key:
 //
 //	dialect count key:bytes... name:bytes argument:bytes...
 //

@@ -66,17 +66,6 @@ type Op struct {
 	Optional bool // A failed condition skips this op, and does not fail the write. Nor does the error of an OpCommand.
 }
 
-// Needs returns the feature level from which the op may be sent.
-func (o *Op) Needs() Level {
-	if o.If == IfStillAbsent {
-		return Level4
-	}
-	if o.Kind > OpDeleteTag || o.If > IfExists {
-		return Level3
-	}
-	return Level1
-}
-
 // Unchanged returns an op that fails if a key has been written since a read found it
 // with this version at this position. An absent key has no version to show that, so
 // Number is then the first position at which it must not have been deleted.
@@ -103,7 +92,13 @@ func SetApart(ops []Op) {
 func (o *Op) IsApart() bool { return o.Kind == OpCommand && o.Number == ownChange }
 
 // Adds reports whether the op may add data to a disk.
-func (o Op) Adds() bool { return o.Kind != OpDelete && o.Kind != OpDeleteTag && o.Kind != OpCheck }
+func (o Op) Adds() bool {
+	switch o.Kind {
+	case OpDelete, OpDeleteTag, OpCheck, OpRead:
+		return false
+	}
+	return true
+}
 
 // Due reports whether the key's time has come by now.
 func (r Row) Due(now WallTime) bool { return r.ExpiresAt != 0 && r.ExpiresAt <= now }

@@ -64,7 +64,7 @@ func (r *replay) take(command value) error {
 	if slices.Contains(memberExpiring, name) {
 		return r.omissions.add(r.selected, command.at(1).text, "it is "+rdb.ExpiringMembers)
 	}
-	ops := translate(name, words)
+	ops := translate(name, words, r.Level)
 	if len(ops) == 0 || r.selected != r.Database {
 		question := []string{"COMMAND", "GETKEYS", name}
 		for _, word := range words[min(1, len(words)):] {

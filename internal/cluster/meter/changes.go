@@ -15,32 +15,19 @@ const (
 	unlessZero
 )
 
-var commandSigns = func() map[string]sign {
-	signs := map[string]sign{}
-	for _, c := range command.Commands {
-		if signs[c.Name] = never; c.Writes {
-			signs[c.Name] = always
-		}
-	}
-	for _, name := range []string{"hsetnx", "hdel", "sadd", "srem", "smove", "zrem", "zremrangebyrank", "zremrangebyscore", "zremrangebylex"} {
-		signs[name] = unlessZero
-	}
-	return signs
-}()
-
 func signOf(op *shard.Op) sign {
 	switch op.Kind {
 	case shard.OpCheck, shard.OpRead:
 		return never
 	case shard.OpPut, shard.OpDelete, shard.OpExpire:
 		return unlessZero
-	case shard.OpCommand:
-		var room [8][]byte
-		if words, name, _, ok := shard.Command(op.Value).Unpack(room[:0]); ok {
-			if s, listed := commandSigns[string(words[name])]; listed {
-				return s
-			}
-		}
+	}
+	switch c := command.Of(op); {
+	case c == nil:
+	case c.Has(command.Reads):
+		return never
+	case c.Has(command.CountsChanges):
+		return unlessZero
 	}
 	return always
 }

@@ -98,7 +98,7 @@ func (m *Meter) sampleRead(req *wire.Request, samples int, arrival, now shard.In
 	}
 }
 
-// Reread notes reads of a key that were answered from an earlier one's row.
+// Reread notes reads of a key in a transaction that no copy has counted.
 func (m *Meter) Reread(key shard.Key, reads uint64) {
 	m.shards[key.Shard].reads.Add(reads)
 	m.hot.add(wire.HotKey{Shard: key.Shard, Key: key.Key, Reads: reads})

@@ -137,28 +137,28 @@ func storeSets(op operation) action {
 func (m *combination) parse(words [][]byte, op operation, storing bool) *wire.Refusal {
 	for ; len(words) > 0; words = words[1:] {
 		switch word := words[0]; {
-		case is(word, "weights") && op != subtract && len(words) > len(m.operands):
+		case Is(word, "weights") && op != subtract && len(words) > len(m.operands):
 			for i := range m.operands {
 				weight, ok := m.runner.parseScore(words[1])
 				if m.operands[i].weight, words = weight, words[1:]; !ok {
 					return invalid("weight value is not a float")
 				}
 			}
-		case is(word, "aggregate") && op != subtract && len(words) > 1:
+		case Is(word, "aggregate") && op != subtract && len(words) > 1:
 			switch words = words[1:]; {
-			case is(words[0], "sum"):
+			case Is(words[0], "sum"):
 				m.aggregate = sum
-			case is(words[0], "min"):
+			case Is(words[0], "min"):
 				m.aggregate = least
-			case is(words[0], "max"):
+			case Is(words[0], "max"):
 				m.aggregate = greatest
 			default:
-				return errSyntax
+				return ErrSyntax
 			}
-		case is(word, "withscores") && !storing:
+		case Is(word, "withscores") && !storing:
 			m.withScores = true
 		default:
-			return errSyntax
+			return ErrSyntax
 		}
 	}
 	return nil
@@ -220,8 +220,8 @@ func countCommon(kinds ...shard.Type) action {
 
 func parseCommonLimit(words [][]byte) (limit int, _ *wire.Refusal) {
 	for ; len(words) > 0; words = words[2:] {
-		if len(words) < 2 || !is(words[0], "limit") {
-			return 0, errSyntax
+		if len(words) < 2 || !Is(words[0], "limit") {
+			return 0, ErrSyntax
 		}
 		var ok bool
 		if limit, ok = parseCount(words[1], 0); !ok {

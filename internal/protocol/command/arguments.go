@@ -4,31 +4,37 @@ import (
 	"bytes"
 	"math"
 	"strconv"
-	"strings"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-func invalid(format string, values ...any) *wire.Refusal {
-	return wire.Refuse(wire.Invalid, format, values...)
+// Is reports whether word is the lower-case keyword, in any case.
+func Is(word []byte, keyword string) bool {
+	if len(word) != len(keyword) {
+		return false
+	}
+	for i, b := range word {
+		if lower(b) != keyword[i] {
+			return false
+		}
+	}
+	return true
 }
 
-// Errors that Redis has too are worded as there, because clients match on them.
-var (
-	errSyntax     = invalid("syntax error")
-	errNotInteger = wire.Explain(shard.Outcome{Failure: shard.NotAnInteger})
-	errOverflow   = wire.Explain(shard.Outcome{Failure: shard.IntegerOverflow})
-	errNotFloat   = invalid("value is not a valid float")
-	errNegative   = invalid("value is out of range, must be positive")
-)
-
-func errUnknown(name []byte) *wire.Refusal {
-	return invalid("%.32q is no command on hashes, sets or sorted sets", name)
+func lower(b byte) byte {
+	if 'A' <= b && b <= 'Z' {
+		return b + ('a' - 'A')
+	}
+	return b
 }
 
-func is(word []byte, keyword string) bool {
-	return len(word) == len(keyword) && strings.EqualFold(string(word), keyword)
+// AppendLower appends a word in lower case.
+func AppendLower(dst, word []byte) []byte {
+	for _, b := range word {
+		dst = append(dst, lower(b))
+	}
+	return dst
 }
 
 // ParseInteger accepts exactly what Redis does: no sign but '-', no leading zero.
@@ -95,7 +101,7 @@ func checkSizes(words [][]byte, stride int) *wire.Refusal {
 		if i%stride == 0 && len(word) > shard.MaxKeyBytes {
 			return wire.Refuse(wire.TooLarge, "a member or a field's name has %d bytes; the limit is %d", len(word), shard.MaxKeyBytes)
 		} else if len(word) > shard.MaxValueBytes {
-			return wire.Refuse(wire.TooLarge, "a value has %d bytes; the limit is %d", len(word), shard.MaxValueBytes)
+			return errValueSize(len(word))
 		}
 	}
 	return nil

@@ -12,7 +12,7 @@ import (
 
 func (r *Runner) do(store Store, command string) string {
 	call, _ := Parse(bytes.Fields([]byte(command)))
-	if !call.Writes {
+	if call.Has(Reads) {
 		reply, _ := r.Query(store, call.Keys[0], call.Append(nil, shard.RESP2))
 		return string(reply)
 	}

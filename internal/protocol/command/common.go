@@ -1,10 +1,11 @@
 package command
 
 import (
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// This file has the commands that are the same for every type.
+// This file has the commands that are the same for hashes, sets and sorted sets.
 
 func getSize(r *Runner, c *collection) *wire.Refusal {
 	r.out.count(c.size)
@@ -18,7 +19,7 @@ func getOne(r *Runner, c *collection) *wire.Refusal {
 }
 
 func getMany(r *Runner, c *collection) *wire.Refusal {
-	r.out.array(len(r.args))
+	r.out.Array(len(r.args))
 	for _, name := range r.args {
 		if value, found := c.get(name); r.hold(item{value: value}) {
 			r.out.value(c.kind, value, found)
@@ -47,4 +48,16 @@ func removeNamed(r *Runner, c *collection) *wire.Refusal {
 	}
 	r.out.count(before - c.size)
 	return nil
+}
+
+// on makes an action of one that has nothing to check before its key's type. It saves any change.
+func on(kind shard.Type, do func(*Runner, *collection) *wire.Refusal) action {
+	return func(r *Runner) *wire.Refusal {
+		c, bad := r.open(kind)
+		if bad == nil {
+			bad = do(r, c)
+			c.save()
+		}
+		return bad
+	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func (r *Runner) below(n int) int {
-	r.Drew = true
+	r.Varies = true
 	return rand.New(&r.random).IntN(n)
 }
 
@@ -107,7 +107,7 @@ func (c *collection) pickAny(count int, withValues bool) {
 
 func (r *Runner) replyPickedOne() {
 	if r.picked.len() == 0 {
-		r.out.null('$')
+		r.out.Null('$')
 	} else {
 		r.out.bulk(r.picked.at(0).name)
 	}
@@ -144,13 +144,13 @@ func parseDraw(args [][]byte, option string) (count int64, _ *wire.Refusal) {
 	}
 	switch count, ok := ParseInteger(args[0]); {
 	case len(args) > 1 && option == "":
-		return 0, errSyntax
+		return 0, ErrSyntax
 	case !ok:
-		return 0, errNotInteger
+		return 0, ErrNotInteger
 	case count == math.MinInt64:
 		return 0, invalid("value is out of range, value must between %d and %d", -math.MaxInt64, math.MaxInt64)
-	case len(args) > 2 || len(args) == 2 && !is(args[1], option):
-		return 0, errSyntax
+	case len(args) > 2 || len(args) == 2 && !Is(args[1], option):
+		return 0, ErrSyntax
 	case len(args) == 2 && max(count, -count) > math.MaxInt64/2:
 		return 0, invalid("value is out of range")
 	default:

@@ -41,6 +41,14 @@ var forms = map[string]string{
 	"zcount zremrangebyscore":                              "KEY SCORE SCORE",
 	"zrangebyscore zrevrangebyscore":                       "KEY SCORE SCORE withscores limit COUNT COUNT",
 	"zlexcount zremrangebylex zrangebylex zrevrangebylex": "KEY END END",
+
+	"get strlen getdel incr decr type ttl pttl expiretime pexpiretime persist": "STRING",
+	"mget exists del unlink":  "[ STRING ]",
+	"set setnx getset append": "STRING VALUE",
+	"setex psetex":            "STRING COUNT VALUE",
+	"getex":                   "STRING px COUNT",
+	"mset":                    "[ STRING VALUE ]",
+	"incrby decrby expire pexpire expireat pexpireat": "STRING COUNT",
 }
 
 func padded(word string) string { return word + strings.Repeat("x", shard.MaxKeyBytes-1-len(word)) }
@@ -48,6 +56,7 @@ func padded(word string) string { return word + strings.Repeat("x", shard.MaxKey
 // edges has the words at and around the limits. A key gets its command's first letter before it, and # stands for the repetition.
 var edges = map[string][]string{
 	"KEY":     {"none", "tiny", "many", "wide", padded("key")},
+	"STRING":  {"none#", "number", "longest", "hmany"},
 	"TARGET":  {"target", padded("target")},
 	"NAME":    {"", "#", "new#", padded("#")[:1000]},
 	"VALUE":   {"", "1", strings.Repeat("v", shard.MaxValueBytes)},
@@ -141,6 +150,8 @@ func (c *counted) Walk(key []byte, w shard.Walk, visit func(name, value []byte) 
 func collectionsAtTheEdges() *counted {
 	rows, c := map[string]shard.Row{}, new(counted)
 	c.Lookup = func(key []byte) shard.Row { return rows[string(key)] }
+	rows["number"] = shard.Row{Version: 1, Value: []byte("7"), ExpiresAt: now + 1}
+	rows["longest"] = shard.Row{Version: 1, Value: make([]byte, shard.MaxValueBytes)}
 	for letter, kind := range map[string]shard.Type{"h": shard.TypeHash, "s": shard.TypeSet, "z": shard.TypeSortedSet} {
 		for key, size := range map[string]int{"tiny": 2, "many": 10_000, "wide": 5000, padded("key"): 5000} {
 			members := make([]Member, size)
@@ -199,7 +210,7 @@ func TestEveryCommandKeepsToItsBudgetAtTheEdgesOfItsLimits(t *testing.T) {
 			})
 			for _, budget := range []Budget{{Visits: 4096, Bytes: 64 << 10}, {Visits: shard.MaxWriteVisits, Bytes: shard.MaxBatchBytes}} {
 				c.within(t, words, own+perHeldByte*budget.Bytes, func() int {
-					var r Runner
+					r := Runner{Clock: new(evaluation)}
 					r.Begin(budget)
 					_, _ = r.Query(c, op.Key, op.Value)
 					return r.Spent()

@@ -91,6 +91,7 @@ func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now
 	budget := WriteBudget()
 	budget.Visits = cmp.Or(s.Visits, budget.Visits)
 	s.runner.Begin(budget)
+	s.runner.Clock = e
 	s.runner.Seed(uint64(position), uint64(now.Latest))
 	results := slices.Grow(s.results[:0], len(ops))[:len(ops)]
 	var replies [][]byte
@@ -135,7 +136,21 @@ func LooksUp(op *shard.Op) bool {
 // NamesTime reports whether an op depends on the time of day, whatever its key holds.
 func NamesTime(op *shard.Op) bool {
 	_, bound := timeRangeOf(op)
-	return bound || op.Expiry == shard.ExpiryAfter
+	return bound || op.Expiry == shard.ExpiryAfter || MaySetLifetime(op)
+}
+
+// MaySetLifetime reports that an op runs a command which may give a key a deadline.
+func MaySetLifetime(op *shard.Op) bool {
+	c := Of(op)
+	if c == nil || !c.Has(Timed) || !c.Has(Writes) {
+		return false
+	}
+	words, further, _, ok := shard.Command(op.Value).Unpack([][]byte{op.Key})
+	if !ok || !c.HasPlan() || !c.fits(1+further, len(words)-2-further) {
+		return true
+	}
+	plan, _ := Call{c, words[:1+further], words[2+further:]}.Plan()
+	return slices.ContainsFunc(plan.Ops, func(op shard.Op) bool { return op.Expiry >= shard.ExpiryAfter })
 }
 
 func (e *evaluation) run(op *shard.Op) (int64, shard.Failure) {
@@ -233,7 +248,10 @@ func (e *evaluation) Row(key []byte) shard.Row {
 		return RowAfter(e.effects[last-1], e.position)
 	}
 	row := e.log.Row(key)
-	if e.lookedUp += len(row.Value); row.Due(e.now.Earliest) {
+	if e.lookedUp += len(row.Value); e.lookedUp > shard.MaxLookupBytes {
+		e.runner.Stop()
+	}
+	if row.Due(e.now.Earliest) {
 		e.due = append(e.due, shard.Row{Key: key, Type: row.Type})
 		return shard.Row{}
 	}

@@ -13,7 +13,7 @@ import (
 func setFields(name string, answer func(o *reply, added int)) action {
 	return func(r *Runner) *wire.Refusal {
 		if len(r.args)%2 != 0 {
-			return errArity(name)
+			return ErrArity(name)
 		}
 		c, bad := r.open(shard.TypeHash)
 		if bad = cmp.Or(bad, checkSizes(r.args, 2)); bad != nil {
@@ -52,7 +52,7 @@ func measureField(r *Runner, c *collection) *wire.Refusal {
 }
 
 func getFields(r *Runner, c *collection) *wire.Refusal {
-	if r.out.mapOf(c.size); c.large {
+	if r.out.Map(c.size); c.large {
 		c.each(func(it item) bool {
 			if r.hold(it) {
 				r.out.bulk(it.name)
@@ -99,7 +99,7 @@ func (r *Runner) updateField(update func(old []byte) ([]byte, *wire.Refusal)) *w
 func incrementField(r *Runner) *wire.Refusal {
 	amount, ok := ParseInteger(r.args[1])
 	if !ok {
-		return errNotInteger
+		return ErrNotInteger
 	}
 	return r.updateField(func(text []byte) ([]byte, *wire.Refusal) {
 		old, ok := ParseInteger(text)
@@ -110,7 +110,7 @@ func incrementField(r *Runner) *wire.Refusal {
 		case (sum > old) != (amount > 0):
 			return nil, errOverflow
 		}
-		r.out.integer(sum)
+		r.out.Integer(sum)
 		return strconv.AppendInt(nil, sum, 10), nil
 	})
 }

@@ -14,6 +14,7 @@ import (
 
 // memory is a Store that counts what commands read.
 type memory struct {
+	Store          // Nil, since no command with a Plan runs on it.
 	rows           map[string]shard.Row
 	elements       map[string][]byte
 	sorted         []string // The elements' keys, or nil after a change.

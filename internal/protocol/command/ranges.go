@@ -39,23 +39,23 @@ func (s *selection) parse(words [][]byte, storing bool) *wire.Refusal {
 	s.limit = -1
 	for rest := words[2:]; len(rest) > 0; rest = rest[1:] {
 		switch word := rest[0]; {
-		case is(word, "withscores") && !storing:
+		case Is(word, "withscores") && !storing:
 			s.withScores = true
-		case is(word, "limit") && len(rest) > 2:
+		case Is(word, "limit") && len(rest) > 2:
 			offset, isNumber := ParseInteger(rest[1])
 			limit, ok := ParseInteger(rest[2])
 			if !isNumber || !ok {
-				return errNotInteger
+				return ErrNotInteger
 			}
 			s.offset, s.limit, rest = offset, limit, rest[2:]
-		case is(word, "rev") && s.open && s.direction == forward:
+		case Is(word, "rev") && s.open && s.direction == forward:
 			s.direction = backward
-		case is(word, "byscore") && s.open && s.by == byRank:
+		case Is(word, "byscore") && s.open && s.by == byRank:
 			s.by = byScore
-		case is(word, "bylex") && s.open && s.by == byRank:
+		case Is(word, "bylex") && s.open && s.by == byRank:
 			s.by = byLex
 		default:
-			return errSyntax
+			return ErrSyntax
 		}
 	}
 	switch {
@@ -71,7 +71,7 @@ func (s *selection) parse(words [][]byte, storing bool) *wire.Refusal {
 }
 
 var errEnds = [...]*wire.Refusal{
-	byRank: errNotInteger, byScore: invalid("min or max is not a float"), byLex: invalid("min or max not valid string range item"),
+	byRank: ErrNotInteger, byScore: invalid("min or max is not a float"), byLex: invalid("min or max not valid string range item"),
 }
 
 func (s *selection) parseEnds(low, high []byte) *wire.Refusal {

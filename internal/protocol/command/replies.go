@@ -58,9 +58,9 @@ func RowIn(reply []byte) shard.Row {
 	return shard.Row{Version: 1, Type: shard.Type(reply[1]), ExpiresAt: shard.WallTime(expiresAt), Value: reply[typeEnd+max(n, 0):]}
 }
 
-// Apply implements Store. Of a run of changes to a small collection by one caller's write, only the last is logged.
+// Apply implements Store. Of a run of commands that one caller's write makes on one row, only the last is logged.
 func (e *evaluation) Apply(effect shard.Effect) {
-	if n := len(e.effects); n > e.final && effect.Type != shard.TypeString && e.effects[n-1].Type == effect.Type && bytes.Equal(e.effects[n-1].Key, effect.Key) {
+	if n := len(e.effects); n > e.final && e.supersedes(effect, e.effects[n-1]) {
 		e.size += len(effect.Value) - len(e.effects[n-1].Value)
 		e.effects[n-1] = effect
 		return
@@ -69,6 +69,17 @@ func (e *evaluation) Apply(effect shard.Effect) {
 		e.runner.Stop()
 	}
 }
+
+// supersedes reports that an effect can take the place of the one before it. An op on a string
+// may be another caller's, since only commands are set apart.
+func (e *evaluation) supersedes(effect, last shard.Effect) bool {
+	sameRow := effect.Kind == shard.Put && last.Kind == shard.Put && bytes.Equal(effect.Key, last.Key)
+	inCommand := e.runner.store != nil
+	return sameRow && effect.Type == last.Type && (inCommand || effect.Type != shard.TypeString)
+}
+
+// Now implements Clock.
+func (e *evaluation) Now() shard.WallTime { return e.now.Latest }
 
 // Element implements Source.
 func (e *evaluation) Element(key, name []byte) ([]byte, bool) {

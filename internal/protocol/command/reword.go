@@ -14,28 +14,28 @@ func Reword(command shard.Command, first []byte) []byte {
 	}
 	words, furtherKeys, dialect, _ := command.Unpack(nil)
 	name, counted := string(words[furtherKeys]), len(words) > furtherKeys+1
-	o, texts := reply{dialect: dialect}, textsIn(first)
+	o, texts := reply{Writer{Dialect: dialect}}, textsIn(first)
 	switch {
 	case name == "zpopmin" || name == "zpopmax":
 		o.scoredTexts(texts, counted && dialect == shard.RESP3)
 	case name == "zmpop" && len(texts) == 0:
-		o.null('*')
+		o.Null('*')
 	case name == "zmpop":
-		o.array(2)
+		o.Array(2)
 		o.bulk(texts[0])
 		o.scoredTexts(texts[1:], true)
 	case name == "spop" && counted && dialect == shard.RESP3:
-		o.buf = append([]byte{'~'}, first[1:]...)
+		o.Buf = append([]byte{'~'}, first[1:]...)
 	case name == "spop" && counted:
-		o.buf = append([]byte{'*'}, first[1:]...)
+		o.Buf = append([]byte{'*'}, first[1:]...)
 	case len(texts) == 0 && first[0] != '+':
-		o.null('$')
+		o.Null('$')
 	case name == "zadd" || name == "zincrby":
 		o.scoreText(texts[0])
 	default:
 		return first
 	}
-	return o.buf
+	return o.Buf
 }
 
 // textsIn returns the strings and scores of a reply, in order.
@@ -60,13 +60,13 @@ func (o *reply) scoreText(text []byte) {
 // scoredTexts takes names, each followed by its score.
 func (o *reply) scoredTexts(texts [][]byte, nested bool) {
 	if nested {
-		o.array(len(texts) / 2)
+		o.Array(len(texts) / 2)
 	} else {
-		o.array(len(texts))
+		o.Array(len(texts))
 	}
 	for ; len(texts) > 0; texts = texts[2:] {
 		if nested {
-			o.array(2)
+			o.Array(2)
 		}
 		o.bulk(texts[0])
 		o.scoreText(texts[1])

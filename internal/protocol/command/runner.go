@@ -1,6 +1,3 @@
-// Package command has the commands on hashes, sets and sorted sets. It is pure. A primary
-// runs those that write against the end of its log (W1), and any copy runs those that read.
-// Every interface sends the same shard.Command, and gets its reply in RESP.
 package command
 
 import (
@@ -23,20 +20,29 @@ type Source interface {
 type Store interface {
 	Source
 	Apply(effect shard.Effect)
+	run(op *shard.Op) (result int64, _ shard.Failure)
+}
+
+// Clock tells the time of day from which lifetimes count.
+type Clock interface {
+	Now() shard.WallTime
 }
 
 // Runner runs commands one after the other, in the same memory. Each request starts with Begin.
 type Runner struct {
 	account
 
-	// Drew says that the last command drew members at random, so that the same one may have another reply.
-	Drew bool
+	// Clock serves the commands that are Timed.
+	Clock Clock
+	// Varies says that the last command drew members at random or used the time, so that the same one may have another reply.
+	Varies bool
 
 	source Source
 	store  Store // Nil for a query.
 	random rand.PCG
 	out    reply
 
+	command    *Command
 	words      [][]byte
 	keys, args [][]byte
 	first      collection // That of the first key.
@@ -78,17 +84,18 @@ func (r *Runner) Change(store Store, key []byte, command shard.Command) ([]byte,
 const keptBytes = 64 << 10
 
 func (r *Runner) run(key []byte, command shard.Command) ([]byte, *wire.Refusal) {
-	r.out.buf, r.heldBytes, r.Drew = r.out.buf[:0], 0, false
+	r.out.Buf, r.heldBytes, r.Varies = r.out.Buf[:0], 0, false
 	refusal := r.dispatch(key, command)
 	if refusal != nil {
-		r.out.buf = refusal.AppendReply(r.out.buf[:0])
+		r.out.Buf = r.out.Buf[:0]
+		r.out.Failure(refusal.Error())
 	}
-	answer := r.out.buf
+	answer := r.out.Buf
 	clear(r.words)
 	r.picked.reset()
 	r.source, r.store, r.first = nil, nil, collection{}
 	if cap(answer) > keptBytes {
-		r.out.buf = nil
+		r.out.Buf = nil
 	}
 	return answer, refusal
 }
@@ -99,15 +106,39 @@ func (r *Runner) dispatch(key []byte, command shard.Command) *wire.Refusal {
 		return invalid("the command is malformed")
 	}
 	name := words[1+further]
-	r.keys, r.args, r.out.dialect = words[:1+further], words[2+further:], dialect
-	switch c := byName[string(name)]; {
-	case c == nil:
+	call := Call{byName[string(name)], words[:1+further], words[2+further:]}
+	switch {
+	case call.Command == nil:
 		return errUnknown(name)
-	case c.Writes && r.store == nil:
-		return invalid("'%s' writes, and cannot be part of a read", c.Name)
-	case !c.fits(len(r.keys), len(r.args)):
-		return c.errArity()
-	default:
-		return c.run(r)
+	case !call.fits(len(call.Keys), len(call.Arguments)):
+		return ErrArity(call.Name)
 	}
+	return r.start(call, dialect)
+}
+
+func (r *Runner) start(call Call, dialect shard.Dialect) *wire.Refusal {
+	if call.Has(Writes) && r.store == nil {
+		return invalid("'%s' writes, and cannot be part of a read", call.Name)
+	}
+	r.command, r.keys, r.args, r.out.Dialect = call.Command, call.Keys, call.Arguments, dialect
+	r.Varies = r.Varies || call.Has(Timed)
+	return call.body.run(r)
+}
+
+// Nest runs a call from within the present command, as a script does. The call sees that command's changes, and
+// spends its budget. The reply is the caller's own. The caller must have no collection open and no members picked.
+func (r *Runner) Nest(call Call, dialect shard.Dialect) ([]byte, *wire.Refusal) {
+	if !r.visit() {
+		return nil, invalid("the request has passed its budget")
+	}
+	outer, out, held := Call{r.command, r.keys, r.args}, r.out, r.heldBytes
+	r.out = reply{}
+	refusal := r.start(call, dialect)
+	answer := r.out.Buf
+	r.picked.reset()
+	r.command, r.keys, r.args, r.out, r.heldBytes = outer.Command, outer.Keys, outer.Arguments, out, held
+	if refusal != nil {
+		return nil, refusal
+	}
+	return answer, nil
 }

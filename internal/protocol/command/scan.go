@@ -26,26 +26,26 @@ func parseScanOptions(kind shard.Type, words [][]byte) (scanOptions, *wire.Refus
 	o := scanOptions{count: defaultScanCount, onlyNames: kind == shard.TypeSet}
 	for ; len(words) > 0; words = words[1:] {
 		switch word := words[0]; {
-		case is(word, "count") && len(words) > 1:
+		case Is(word, "count") && len(words) > 1:
 			n, ok := ParseInteger(words[1])
 			if !ok {
-				return o, errNotInteger
+				return o, ErrNotInteger
 			} else if n < 1 {
-				return o, errSyntax
+				return o, ErrSyntax
 			}
 			o.count, words = int(min(n, shard.MaxPageRows)), words[1:]
-		case is(word, "match") && len(words) > 1:
+		case Is(word, "match") && len(words) > 1:
 			if o.pattern, words = words[1], words[1:]; string(o.pattern) == "*" {
 				o.pattern = nil
 			}
-		case is(word, "novalues") && kind != shard.TypeHash:
+		case Is(word, "novalues") && kind != shard.TypeHash:
 			return o, invalid("NOVALUES option can only be used in HSCAN")
-		case is(word, "noscores") && kind != shard.TypeSortedSet:
+		case Is(word, "noscores") && kind != shard.TypeSortedSet:
 			return o, invalid("NOSCORES option can only be used in ZSCAN")
-		case is(word, "novalues") || is(word, "noscores"):
+		case Is(word, "novalues") || Is(word, "noscores"):
 			o.onlyNames = true
 		default:
-			return o, errSyntax
+			return o, ErrSyntax
 		}
 	}
 	return o, nil
@@ -66,9 +66,9 @@ func scan(kind shard.Type) action {
 			return bad
 		}
 		next := c.pickPage(nameHash(min(cursor, math.MaxUint32)), o)
-		r.out.array(2)
+		r.out.Array(2)
 		r.out.bulk(strconv.AppendUint(nil, uint64(next), 10))
-		r.out.dialect = shard.RESP2 // The list is flat, and its scores are text.
+		r.out.Dialect = shard.RESP2 // The list is flat, and its scores are text.
 		r.out.members(kind, &r.picked, !o.onlyNames)
 		return nil
 	}

@@ -49,7 +49,7 @@ func optionalCount(args [][]byte) (int, *wire.Refusal) {
 	if len(args) == 0 {
 		return 1, nil
 	} else if len(args) > 1 {
-		return 0, errSyntax
+		return 0, ErrSyntax
 	}
 	count, ok := parseCount(args[0], 0)
 	if !ok {

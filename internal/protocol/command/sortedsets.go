@@ -13,17 +13,17 @@ type addOptions struct{ nx, xx, gt, lt, ch, incr bool }
 
 func (o *addOptions) flag(word []byte) *bool {
 	switch {
-	case is(word, "nx"):
+	case Is(word, "nx"):
 		return &o.nx
-	case is(word, "xx"):
+	case Is(word, "xx"):
 		return &o.xx
-	case is(word, "gt"):
+	case Is(word, "gt"):
 		return &o.gt
-	case is(word, "lt"):
+	case Is(word, "lt"):
 		return &o.lt
-	case is(word, "ch"):
+	case Is(word, "ch"):
 		return &o.ch
-	case is(word, "incr"):
+	case Is(word, "incr"):
 		return &o.incr
 	}
 	return nil
@@ -36,7 +36,7 @@ func (o *addOptions) parse(words [][]byte) ([][]byte, *wire.Refusal) {
 	}
 	switch {
 	case len(words) == 0 || len(words)%2 != 0:
-		return nil, errSyntax
+		return nil, ErrSyntax
 	case o.nx && o.xx:
 		return nil, invalid("XX and NX options at the same time are not compatible")
 	case o.nx && (o.gt || o.lt) || o.gt && o.lt:
@@ -91,7 +91,7 @@ func (r *Runner) addScored(o addOptions) *wire.Refusal {
 	if c.save(); !o.incr {
 		r.out.count(counted)
 	} else if counted == 0 {
-		r.out.null('$')
+		r.out.Null('$')
 	}
 	return nil
 }
@@ -100,9 +100,9 @@ func getRank(name string, d direction) action {
 	return func(r *Runner) *wire.Refusal {
 		withScore := len(r.args) == 2
 		if len(r.args) > 2 {
-			return errArity(name)
-		} else if withScore && !is(r.args[1], "withscore") {
-			return errSyntax
+			return ErrArity(name)
+		} else if withScore && !Is(r.args[1], "withscore") {
+			return ErrSyntax
 		}
 		c, bad := r.open(shard.TypeSortedSet)
 		if bad != nil {
@@ -110,11 +110,11 @@ func getRank(name string, d direction) action {
 		}
 		switch stored, found := c.get(r.args[0]); {
 		case !found && withScore:
-			r.out.null('*')
+			r.out.Null('*')
 		case !found:
-			r.out.null('$')
+			r.out.Null('$')
 		case withScore:
-			r.out.array(2)
+			r.out.Array(2)
 			r.out.count(c.rank(item{r.args[0], stored}, d))
 			r.out.score(scoreIn(stored))
 		default:
@@ -140,7 +140,7 @@ func popEnd(d direction) action {
 		c, bad := r.open(shard.TypeSortedSet)
 		if bad == nil {
 			c.pop(d, count)
-			r.out.pairs(c.kind, &r.picked, len(r.args) == 1 && r.out.dialect == shard.RESP3)
+			r.out.pairs(c.kind, &r.picked, len(r.args) == 1 && r.out.Dialect == shard.RESP3)
 		}
 		return bad
 	}
@@ -148,11 +148,11 @@ func popEnd(d direction) action {
 
 // popFromFirst is ZMPOP.
 func popFromFirst(r *Runner) *wire.Refusal {
-	if len(r.args) == 0 || !is(r.args[0], "min") && !is(r.args[0], "max") {
-		return errSyntax
+	if len(r.args) == 0 || !Is(r.args[0], "min") && !Is(r.args[0], "max") {
+		return ErrSyntax
 	}
 	count, rest := 1, r.args[1:]
-	if len(rest) >= 2 && is(rest[0], "count") {
+	if len(rest) >= 2 && Is(rest[0], "count") {
 		var ok bool
 		if count, ok = parseCount(rest[1], 1); !ok {
 			return invalid("count should be greater than 0")
@@ -160,7 +160,7 @@ func popFromFirst(r *Runner) *wire.Refusal {
 		rest = rest[2:]
 	}
 	if len(rest) > 0 {
-		return errSyntax
+		return ErrSyntax
 	}
 	for _, key := range r.keys {
 		c, bad := r.openKey(key, shard.TypeSortedSet)
@@ -168,13 +168,13 @@ func popFromFirst(r *Runner) *wire.Refusal {
 			return bad
 		}
 		if c.size > 0 {
-			c.pop(direction(is(r.args[0], "max")), count)
-			r.out.array(2)
+			c.pop(direction(Is(r.args[0], "max")), count)
+			r.out.Array(2)
 			r.out.bulk(key)
 			r.out.pairs(c.kind, &r.picked, true)
 			return nil
 		}
 	}
-	r.out.null('*')
+	r.out.Null('*')
 	return nil
 }

@@ -1,24 +1,33 @@
 package command
 
 import (
-	"bytes"
-	"slices"
-
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// Command is one of Redis's commands on collections.
+// Command is one of Redis's commands on keys.
 type Command struct {
-	Name   string
-	Arity  int // Words, the name included. Negative means "at least".
-	Writes bool
-	Keys   Keys
-	run    action
+	Name  string
+	Arity int // Words, the name included. Negative means "at least".
+	Keys  Keys
+	// Level is the one from which it may be sent as a shard.Command. The ops of a Plan may be sent at any.
+	Level shard.Level
+	Flags Flags
+	body  body
 }
 
-// action checks everything before its first change.
+// anyLevel is the Level of a command that every supported release runs.
+const anyLevel shard.Level = 0
+
+// body is an action or a planner. It checks everything before its first change.
+type body interface {
+	run(*Runner) *wire.Refusal
+}
+
+// action reads the Runner's keys and arguments, makes its changes, and writes the reply. Every new command is one.
 type action func(*Runner) *wire.Refusal
+
+func (a action) run(r *Runner) *wire.Refusal { return a(r) }
 
 // Keys says which of a command's words are keys.
 type Keys uint8
@@ -28,195 +37,166 @@ const (
 	OneKey Keys = iota
 	TwoKeys
 	OnlyKeys
+	KeyPairs          // Each is followed by one argument.
 	CountedKeys       // Their number, and then the keys.
 	OneAndCountedKeys // A destination, and then the same.
 )
 
+// Flags say what others must know of a command.
+type Flags uint8
+
+// The flags.
 const (
-	reads  = false
-	writes = true
+	// Reads marks a command that any copy can run.
+	Reads Flags = 1 << iota
+	// Writes marks one that only a primary can.
+	Writes
+	// Timed says that it may use the time of day. A primary then makes sure of that first (W3), and no copy caches the reply.
+	Timed
+	// CountsChanges says that the reply 0 means that it has changed nothing.
+	CountsChanges
+	// Unrepeatable says that Redis may leave the same data in another state. So an import copies its key again.
+	Unrepeatable
 )
 
-// Commands has them all.
+// Has reports whether the command has a flag.
+func (c *Command) Has(flag Flags) bool { return c.Flags&flag != 0 }
+
+// Commands is the table. The Redis ports, the Go client, the importer and the engine all go by it.
 var Commands = []Command{
-	{"hset", -4, writes, OneKey, setFields("hset", (*reply).count)},
-	{"hmset", -4, writes, OneKey, setFields("hmset", func(o *reply, _ int) { o.ok() })},
-	{"hsetnx", 4, writes, OneKey, on(shard.TypeHash, setNewField)},
-	{"hdel", -3, writes, OneKey, on(shard.TypeHash, removeNamed)},
-	{"hincrby", 4, writes, OneKey, incrementField},
-	{"hincrbyfloat", 4, writes, OneKey, incrementFieldByFloat},
-	{"hget", 3, reads, OneKey, on(shard.TypeHash, getOne)},
-	{"hmget", -3, reads, OneKey, on(shard.TypeHash, getMany)},
-	{"hgetall", 2, reads, OneKey, on(shard.TypeHash, getFields)},
-	{"hkeys", 2, reads, OneKey, on(shard.TypeHash, getParts(func(it item) []byte { return it.name }))},
-	{"hvals", 2, reads, OneKey, on(shard.TypeHash, getParts(func(it item) []byte { return it.value }))},
-	{"hlen", 2, reads, OneKey, on(shard.TypeHash, getSize)},
-	{"hexists", 3, reads, OneKey, on(shard.TypeHash, hasField)},
-	{"hstrlen", 3, reads, OneKey, on(shard.TypeHash, measureField)},
-	{"hrandfield", -2, reads, OneKey, drawMembers(shard.TypeHash, "withvalues")},
-	{"hscan", -3, reads, OneKey, scan(shard.TypeHash)},
+	{"get", 2, OneKey, shard.Level5, Reads, reading(replyValue)},
+	{"mget", -2, OnlyKeys, shard.Level5, Reads, reading(replyValues)},
+	{"strlen", 2, OneKey, shard.Level5, Reads, reading(replyLength)},
+	{"set", -3, OneKey, shard.Level5, Writes | Timed, planner(planSet)},
+	{"setnx", 3, OneKey, shard.Level5, Writes, planner(planSetNX)},
+	{"setex", 4, OneKey, shard.Level5, Writes | Timed, planSetEX(inSeconds)},
+	{"psetex", 4, OneKey, shard.Level5, Writes | Timed, planSetEX(inMilliseconds)},
+	{"getset", 3, OneKey, shard.Level5, Writes, planner(planGetSet)},
+	{"getdel", 2, OneKey, shard.Level5, Writes, planner(planGetDel)},
+	{"getex", -2, OneKey, shard.Level5, Writes | Timed, planner(planGetEX)},
+	{"mset", -3, KeyPairs, shard.Level5, Writes, planner(planMSet)},
+	{"incr", 2, OneKey, shard.Level5, Writes, planIncrement(1)},
+	{"incrby", 3, OneKey, shard.Level5, Writes, planIncrement(1)},
+	{"decr", 2, OneKey, shard.Level5, Writes, planIncrement(-1)},
+	{"decrby", 3, OneKey, shard.Level5, Writes, planIncrement(-1)},
+	{"append", 3, OneKey, shard.Level5, Writes, action(appendToString)},
 
-	{"sadd", -3, writes, OneKey, on(shard.TypeSet, addToSet)},
-	{"srem", -3, writes, OneKey, on(shard.TypeSet, removeNamed)},
-	{"spop", -2, writes, OneKey, popFromSet},
-	{"smove", 4, writes, TwoKeys, moveMember},
-	{"sinterstore", -3, writes, OnlyKeys, storeSets(intersect)},
-	{"sunionstore", -3, writes, OnlyKeys, storeSets(unite)},
-	{"sdiffstore", -3, writes, OnlyKeys, storeSets(subtract)},
-	{"scard", 2, reads, OneKey, on(shard.TypeSet, getSize)},
-	{"sismember", 3, reads, OneKey, on(shard.TypeSet, getOne)},
-	{"smismember", -3, reads, OneKey, on(shard.TypeSet, getMany)},
-	{"smembers", 2, reads, OneKey, on(shard.TypeSet, getSet)},
-	{"srandmember", -2, reads, OneKey, drawMembers(shard.TypeSet, "")},
-	{"sscan", -3, reads, OneKey, scan(shard.TypeSet)},
-	{"sinter", -2, reads, OnlyKeys, combineSets(intersect)},
-	{"sunion", -2, reads, OnlyKeys, combineSets(unite)},
-	{"sdiff", -2, reads, OnlyKeys, combineSets(subtract)},
-	{"sintercard", -3, reads, CountedKeys, countCommon(shard.TypeSet)},
+	{"exists", -2, OnlyKeys, shard.Level5, Reads, looking(replyCount)},
+	{"type", 2, OneKey, shard.Level5, Reads, looking(replyType)},
+	{"ttl", 2, OneKey, shard.Level5, Reads | Timed, planTTL(inSeconds)},
+	{"pttl", 2, OneKey, shard.Level5, Reads | Timed, planTTL(inMilliseconds)},
+	{"expiretime", 2, OneKey, shard.Level5, Reads, planTTL(atSeconds)},
+	{"pexpiretime", 2, OneKey, shard.Level5, Reads, planTTL(atMilliseconds)},
+	{"del", -2, OnlyKeys, shard.Level5, Writes | CountsChanges, planner(planDel)},
+	{"unlink", -2, OnlyKeys, shard.Level5, Writes | CountsChanges, planner(planDel)},
+	{"expire", -3, OneKey, shard.Level5, Writes | CountsChanges | Timed, planExpire(inSeconds)},
+	{"pexpire", -3, OneKey, shard.Level5, Writes | CountsChanges | Timed, planExpire(inMilliseconds)},
+	{"expireat", -3, OneKey, shard.Level5, Writes | CountsChanges | Timed, planExpire(atSeconds)},
+	{"pexpireat", -3, OneKey, shard.Level5, Writes | CountsChanges | Timed, planExpire(atMilliseconds)},
+	{"persist", 2, OneKey, shard.Level5, Writes | CountsChanges, planner(planPersist)},
 
-	{"zadd", -4, writes, OneKey, addScored},
-	{"zincrby", 4, writes, OneKey, incrementScore},
-	{"zrem", -3, writes, OneKey, on(shard.TypeSortedSet, removeNamed)},
-	{"zremrangebyrank", 4, writes, OneKey, removeRange(byRank)},
-	{"zremrangebyscore", 4, writes, OneKey, removeRange(byScore)},
-	{"zremrangebylex", 4, writes, OneKey, removeRange(byLex)},
-	{"zpopmin", -2, writes, OneKey, popEnd(forward)},
-	{"zpopmax", -2, writes, OneKey, popEnd(backward)},
-	{"zmpop", -4, writes, CountedKeys, popFromFirst},
-	{"zrangestore", -5, writes, TwoKeys, storeRange},
-	{"zinterstore", -4, writes, OneAndCountedKeys, storeSortedSets(intersect)},
-	{"zunionstore", -4, writes, OneAndCountedKeys, storeSortedSets(unite)},
-	{"zdiffstore", -4, writes, OneAndCountedKeys, storeSortedSets(subtract)},
-	{"zcard", 2, reads, OneKey, on(shard.TypeSortedSet, getSize)},
-	{"zscore", 3, reads, OneKey, on(shard.TypeSortedSet, getOne)},
-	{"zmscore", -3, reads, OneKey, on(shard.TypeSortedSet, getMany)},
-	{"zcount", 4, reads, OneKey, countRange(byScore)},
-	{"zlexcount", 4, reads, OneKey, countRange(byLex)},
-	{"zrank", -3, reads, OneKey, getRank("zrank", forward)},
-	{"zrevrank", -3, reads, OneKey, getRank("zrevrank", backward)},
-	{"zrange", -4, reads, OneKey, getRange(selection{open: true})},
-	{"zrevrange", -4, reads, OneKey, getRange(selection{direction: backward})},
-	{"zrangebyscore", -4, reads, OneKey, getRange(selection{by: byScore})},
-	{"zrevrangebyscore", -4, reads, OneKey, getRange(selection{by: byScore, direction: backward})},
-	{"zrangebylex", -4, reads, OneKey, getRange(selection{by: byLex})},
-	{"zrevrangebylex", -4, reads, OneKey, getRange(selection{by: byLex, direction: backward})},
-	{"zrandmember", -2, reads, OneKey, drawMembers(shard.TypeSortedSet, "withscores")},
-	{"zscan", -3, reads, OneKey, scan(shard.TypeSortedSet)},
-	{"zinter", -3, reads, CountedKeys, combineSortedSets(intersect)},
-	{"zunion", -3, reads, CountedKeys, combineSortedSets(unite)},
-	{"zdiff", -3, reads, CountedKeys, combineSortedSets(subtract)},
-	{"zintercard", -3, reads, CountedKeys, countCommon(shard.TypeSortedSet, shard.TypeSet)},
+	{"hset", -4, OneKey, anyLevel, Writes, setFields("hset", (*reply).count)},
+	{"hmset", -4, OneKey, anyLevel, Writes, setFields("hmset", func(o *reply, _ int) { o.OK() })},
+	{"hsetnx", 4, OneKey, anyLevel, Writes | CountsChanges, on(shard.TypeHash, setNewField)},
+	{"hdel", -3, OneKey, anyLevel, Writes | CountsChanges, on(shard.TypeHash, removeNamed)},
+	{"hincrby", 4, OneKey, anyLevel, Writes, action(incrementField)},
+	{"hincrbyfloat", 4, OneKey, anyLevel, Writes | Unrepeatable, action(incrementFieldByFloat)},
+	{"hget", 3, OneKey, anyLevel, Reads, on(shard.TypeHash, getOne)},
+	{"hmget", -3, OneKey, anyLevel, Reads, on(shard.TypeHash, getMany)},
+	{"hgetall", 2, OneKey, anyLevel, Reads, on(shard.TypeHash, getFields)},
+	{"hkeys", 2, OneKey, anyLevel, Reads, on(shard.TypeHash, getParts(func(it item) []byte { return it.name }))},
+	{"hvals", 2, OneKey, anyLevel, Reads, on(shard.TypeHash, getParts(func(it item) []byte { return it.value }))},
+	{"hlen", 2, OneKey, anyLevel, Reads, on(shard.TypeHash, getSize)},
+	{"hexists", 3, OneKey, anyLevel, Reads, on(shard.TypeHash, hasField)},
+	{"hstrlen", 3, OneKey, anyLevel, Reads, on(shard.TypeHash, measureField)},
+	{"hrandfield", -2, OneKey, anyLevel, Reads, drawMembers(shard.TypeHash, "withvalues")},
+	{"hscan", -3, OneKey, anyLevel, Reads, scan(shard.TypeHash)},
+
+	{"sadd", -3, OneKey, anyLevel, Writes | CountsChanges, on(shard.TypeSet, addToSet)},
+	{"srem", -3, OneKey, anyLevel, Writes | CountsChanges, on(shard.TypeSet, removeNamed)},
+	{"spop", -2, OneKey, anyLevel, Writes | Unrepeatable, action(popFromSet)},
+	{"smove", 4, TwoKeys, anyLevel, Writes | CountsChanges, action(moveMember)},
+	{"sinterstore", -3, OnlyKeys, anyLevel, Writes, storeSets(intersect)},
+	{"sunionstore", -3, OnlyKeys, anyLevel, Writes, storeSets(unite)},
+	{"sdiffstore", -3, OnlyKeys, anyLevel, Writes, storeSets(subtract)},
+	{"scard", 2, OneKey, anyLevel, Reads, on(shard.TypeSet, getSize)},
+	{"sismember", 3, OneKey, anyLevel, Reads, on(shard.TypeSet, getOne)},
+	{"smismember", -3, OneKey, anyLevel, Reads, on(shard.TypeSet, getMany)},
+	{"smembers", 2, OneKey, anyLevel, Reads, on(shard.TypeSet, getSet)},
+	{"srandmember", -2, OneKey, anyLevel, Reads, drawMembers(shard.TypeSet, "")},
+	{"sscan", -3, OneKey, anyLevel, Reads, scan(shard.TypeSet)},
+	{"sinter", -2, OnlyKeys, anyLevel, Reads, combineSets(intersect)},
+	{"sunion", -2, OnlyKeys, anyLevel, Reads, combineSets(unite)},
+	{"sdiff", -2, OnlyKeys, anyLevel, Reads, combineSets(subtract)},
+	{"sintercard", -3, CountedKeys, anyLevel, Reads, countCommon(shard.TypeSet)},
+
+	{"zadd", -4, OneKey, anyLevel, Writes, action(addScored)},
+	{"zincrby", 4, OneKey, anyLevel, Writes, action(incrementScore)},
+	{"zrem", -3, OneKey, anyLevel, Writes | CountsChanges, on(shard.TypeSortedSet, removeNamed)},
+	{"zremrangebyrank", 4, OneKey, anyLevel, Writes | CountsChanges, removeRange(byRank)},
+	{"zremrangebyscore", 4, OneKey, anyLevel, Writes | CountsChanges, removeRange(byScore)},
+	{"zremrangebylex", 4, OneKey, anyLevel, Writes | CountsChanges | Unrepeatable, removeRange(byLex)},
+	{"zpopmin", -2, OneKey, anyLevel, Writes, popEnd(forward)},
+	{"zpopmax", -2, OneKey, anyLevel, Writes, popEnd(backward)},
+	{"zmpop", -4, CountedKeys, anyLevel, Writes, action(popFromFirst)},
+	{"zrangestore", -5, TwoKeys, anyLevel, Writes, action(storeRange)},
+	{"zinterstore", -4, OneAndCountedKeys, anyLevel, Writes, storeSortedSets(intersect)},
+	{"zunionstore", -4, OneAndCountedKeys, anyLevel, Writes, storeSortedSets(unite)},
+	{"zdiffstore", -4, OneAndCountedKeys, anyLevel, Writes, storeSortedSets(subtract)},
+	{"zcard", 2, OneKey, anyLevel, Reads, on(shard.TypeSortedSet, getSize)},
+	{"zscore", 3, OneKey, anyLevel, Reads, on(shard.TypeSortedSet, getOne)},
+	{"zmscore", -3, OneKey, anyLevel, Reads, on(shard.TypeSortedSet, getMany)},
+	{"zcount", 4, OneKey, anyLevel, Reads, countRange(byScore)},
+	{"zlexcount", 4, OneKey, anyLevel, Reads, countRange(byLex)},
+	{"zrank", -3, OneKey, anyLevel, Reads, getRank("zrank", forward)},
+	{"zrevrank", -3, OneKey, anyLevel, Reads, getRank("zrevrank", backward)},
+	{"zrange", -4, OneKey, anyLevel, Reads, getRange(selection{open: true})},
+	{"zrevrange", -4, OneKey, anyLevel, Reads, getRange(selection{direction: backward})},
+	{"zrangebyscore", -4, OneKey, anyLevel, Reads, getRange(selection{by: byScore})},
+	{"zrevrangebyscore", -4, OneKey, anyLevel, Reads, getRange(selection{by: byScore, direction: backward})},
+	{"zrangebylex", -4, OneKey, anyLevel, Reads, getRange(selection{by: byLex})},
+	{"zrevrangebylex", -4, OneKey, anyLevel, Reads, getRange(selection{by: byLex, direction: backward})},
+	{"zrandmember", -2, OneKey, anyLevel, Reads, drawMembers(shard.TypeSortedSet, "withscores")},
+	{"zscan", -3, OneKey, anyLevel, Reads, scan(shard.TypeSortedSet)},
+	{"zinter", -3, CountedKeys, anyLevel, Reads, combineSortedSets(intersect)},
+	{"zunion", -3, CountedKeys, anyLevel, Reads, combineSortedSets(unite)},
+	{"zdiff", -3, CountedKeys, anyLevel, Reads, combineSortedSets(subtract)},
+	{"zintercard", -3, CountedKeys, anyLevel, Reads, countCommon(shard.TypeSortedSet, shard.TypeSet)},
 }
 
-var byName = func() map[string]*Command {
-	all := make(map[string]*Command, len(Commands))
+// byName is filled by init, so that a command may look up others.
+var byName = map[string]*Command{}
+
+func init() {
 	for i := range Commands {
-		all[Commands[i].Name] = &Commands[i]
-	}
-	return all
-}()
-
-// on makes an action of one that has nothing to check before its key's type. It saves any change.
-func on(kind shard.Type, do func(*Runner, *collection) *wire.Refusal) action {
-	return func(r *Runner) *wire.Refusal {
-		c, bad := r.open(kind)
-		if bad == nil {
-			bad = do(r, c)
-			c.save()
-		}
-		return bad
+		byName[Commands[i].Name] = &Commands[i]
 	}
 }
 
-func errArity(name string) *wire.Refusal {
-	return invalid("wrong number of arguments for '%s' command", name)
-}
+// MaxNameBytes bounds the name of any command.
+const MaxNameBytes = 16
 
-func (c *Command) errArity() *wire.Refusal { return errArity(c.Name) }
-
-func (c *Command) takes(words int) bool { return words == c.Arity || c.Arity < 0 && words >= -c.Arity }
-
-// fits reports whether Split could have given so many keys and arguments.
-func (c *Command) fits(keys, arguments int) bool {
-	words := 1 + keys + arguments
-	switch c.Keys {
-	case OneKey:
-		return keys == 1 && c.takes(words)
-	case TwoKeys:
-		return keys == 2 && c.takes(words)
-	case OnlyKeys:
-		return arguments == 0 && c.takes(words)
-	default:
-		return (keys > 1 || c.Keys == CountedKeys) && c.takes(words+1)
+// Named returns the command with a name in any case, or nil.
+func Named(name []byte) *Command {
+	var room [MaxNameBytes]byte
+	if len(name) > len(room) {
+		return nil
 	}
+	return byName[string(AppendLower(room[:0], name))]
 }
 
-// Call is a command with its words.
-type Call struct {
-	*Command
-	Keys, Arguments [][]byte
-}
-
-// Parse takes a command as Redis does, with its name first. The Call refers to the words.
-func Parse(words [][]byte) (Call, *wire.Refusal) {
-	if len(words) == 0 {
-		return Call{}, errUnknown(nil)
+// Of returns the command that an op runs, or nil.
+func Of(op *shard.Op) *Command {
+	if op.Kind != shard.OpCommand {
+		return nil
 	}
-	c := byName[string(bytes.ToLower(words[0]))]
-	if c == nil {
-		return Call{}, errUnknown(words[0])
-	}
-	return c.Split(words[1:])
+	return byName[string(shard.Command(op.Value).Name())]
 }
 
-// Split finds the keys among the words after the command's name.
-func (c *Command) Split(words [][]byte) (Call, *wire.Refusal) {
-	switch {
-	case !c.takes(1 + len(words)):
-		return Call{}, c.errArity()
-	case len(words) >= shard.MaxCommandWords:
-		return Call{}, wire.Refuse(wire.TooLarge, "a command has %d words; the limit is %d", 1+len(words), shard.MaxCommandWords)
-	case c.Keys == OneKey:
-		return Call{c, words[:1], words[1:]}, nil
-	case c.Keys == TwoKeys:
-		return Call{c, words[:2], words[2:]}, nil
-	case c.Keys == OnlyKeys:
-		return Call{c, words, nil}, nil
-	case c.Keys == CountedKeys:
-		return c.splitCounted(nil, words[0], words[1:])
-	default:
-		return c.splitCounted(words[:1], words[1], words[2:])
+// LevelOf returns the feature level from which an op may be sent.
+func LevelOf(op *shard.Op) shard.Level {
+	if c := Of(op); c != nil {
+		return c.Level
 	}
-}
-
-func (c *Command) splitCounted(destination [][]byte, number []byte, rest [][]byte) (Call, *wire.Refusal) {
-	switch n, ok := ParseInteger(number); {
-	case (!ok || n < 1) && (c.Name == "sintercard" || c.Name == "zmpop"):
-		return Call{}, invalid("numkeys should be greater than 0")
-	case !ok:
-		return Call{}, errNotInteger
-	case n < 1:
-		return Call{}, invalid("at least 1 input key is needed for '%s' command", c.Name)
-	case n > int64(len(rest)) && c.Name == "sintercard":
-		return Call{}, invalid("Number of keys can't be greater than number of args")
-	case n > int64(len(rest)):
-		return Call{}, errSyntax
-	default:
-		return Call{c, slices.Concat(destination, rest[:n]), rest[n:]}, nil
-	}
-}
-
-// Append encodes all of the call but its first key.
-func (c Call) Append(dst []byte, dialect shard.Dialect) shard.Command {
-	const framing = 3
-	size := len(c.Name) + 2*framing
-	for _, word := range c.Arguments {
-		size += len(word) + framing
-	}
-	return shard.AppendCommand(slices.Grow(dst, size), dialect, c.Keys[1:], c.Name, c.Arguments)
-}
-
-// Op returns the op that has the primary run the call.
-func (c Call) Op(dialect shard.Dialect) shard.Op {
-	return shard.Op{Kind: shard.OpCommand, Key: c.Keys[0], Value: c.Append(nil, dialect)}
+	return anyLevel
 }

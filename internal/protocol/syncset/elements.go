@@ -10,7 +10,7 @@ import (
 // lacksLevel reports that a write needs a higher feature level. Its sender may only have heard of the rise sooner.
 func (p *primary) lacksLevel(w *shard.Write) bool {
 	level := p.host.Level.Number()
-	return level < shard.NewestLevel && slices.ContainsFunc(w.Ops, func(op shard.Op) bool { return op.Needs() > level })
+	return level < shard.NewestLevel && slices.ContainsFunc(w.Ops, func(op shard.Op) bool { return command.LevelOf(&op) > level })
 }
 
 // Element implements command.Log.

@@ -24,7 +24,9 @@ func (p *primary) refuseInTie(w *shard.Write) *wire.Refusal {
 	return nil
 }
 
-func startsLife(op shard.Op) bool { return op.Expiry == shard.ExpiryAfter && op.Number > 0 }
+func startsLife(op shard.Op) bool {
+	return op.Expiry == shard.ExpiryAfter && op.Number > 0 || command.MaySetLifetime(&op)
+}
 
 // unloggedOps returns the ops that have yet to be evaluated. The log may hold a write, or the start of a series (W2).
 func (p *primary) unloggedOps(w *shard.Write) []shard.Op {

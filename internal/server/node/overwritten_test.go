@@ -13,7 +13,6 @@ import (
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/protocol/command"
-	commands "github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -37,8 +36,8 @@ func TestAConflictingCopyIsSavedWholeOrStays(t *testing.T) {
 	for i := range 3 {
 		effects, _ := command.Evaluate([]shard.Op{
 			{Kind: shard.OpPut, Key: fmt.Append(nil, i), Value: []byte("v")},
-			commands.AddOp(fmt.Append(nil, "small", i), shard.TypeSortedSet, []commands.Member{{Name: []byte("s"), Score: 1.5}}),
-			commands.AddOp(fmt.Append(nil, "large", i), shard.TypeHash, []commands.Member{{Name: []byte("l"), Value: make([]byte, 2000)}}),
+			command.AddOp(fmt.Append(nil, "small", i), shard.TypeSortedSet, []command.Member{{Name: []byte("s"), Score: 1.5}}),
+			command.AddOp(fmt.Append(nil, "large", i), shard.TypeHash, []command.Member{{Name: []byte("l"), Value: make([]byte, 2000)}}),
 		}, func([]byte) shard.Row { return shard.Row{} }, last.Position+1, 0)
 		e := shard.Draft{Epoch: 1, Effects: effects}.After(last)
 		last, entries = e.Point, append(entries, e)

@@ -37,6 +37,7 @@ var sparingBudget = command.Budget{Visits: 4096, Bytes: state.SparingBytes}
 func (r *reads) query(ctx context.Context, req *wire.Request, out *wire.Response, arena *state.Arena) ([]shard.Row, shard.Position, error) {
 	q := queriers.Get().(*querier)
 	defer queriers.Put(q)
+	q.runner.Clock = &r.node.engine.time
 	budget := sparingBudget
 	if !arena.Sparing {
 		budget = command.ReadBudget()
@@ -104,7 +105,7 @@ func (q *querier) answer(key []byte, query shard.Command) []byte {
 	if q.runner.Stopped() {
 		return nil
 	}
-	if cacheable && q.runner.Spent() > visits && !q.runner.Drew {
+	if cacheable && q.runner.Spent() > visits && !q.runner.Varies {
 		q.view.Remember(&head, query, reply)
 	}
 	return q.view.Keep(reply)

@@ -20,7 +20,7 @@ import (
 
 // emptyStore gathers the effects of a command that adds to nothing.
 type emptyStore struct {
-	command.Source
+	command.Store
 	effects []shard.Effect
 }
 

@@ -50,6 +50,15 @@ func (t *timeOfDay) spanAt(now shard.Instant) walltime.Span {
 	return reading.At(now, t.own())
 }
 
+// Now implements command.Clock. In a tie it goes by the earlier clock, since keys live by the longer count.
+func (t *timeOfDay) Now() shard.WallTime {
+	now := t.span()
+	if now.Latest-now.Earliest > shard.WallTime(walltime.Tolerance.Milliseconds()) {
+		return now.Earliest
+	}
+	return now.Latest
+}
+
 // agreed is span, after a short wait for other hosts' clocks if the node has just started.
 func (t *timeOfDay) agreed() walltime.Span {
 	for !t.reading.Load().Agreed && clock.Now() < t.waitEnd {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -128,9 +129,9 @@ func (c *conn) limitStranger() {
 func (c *conn) auth(a args) {
 	switch {
 	case len(a) > 3:
-		c.out.refusal(errSyntax)
+		c.out.refusal(command.ErrSyntax)
 	case c.logIn(string(a[len(a)-1])):
-		c.out.ok()
+		c.out.OK()
 	default:
 		c.out.refusal(errBadToken)
 	}

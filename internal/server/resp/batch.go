@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -46,7 +47,7 @@ func (p *batchParser) op(kind shard.OpKind, name []byte) {
 	case shard.OpIncrement:
 		var ok bool
 		if op.Number, ok = parseInt(p.take(name)); !ok {
-			p.note(errNotInteger)
+			p.note(command.ErrNotInteger)
 		}
 	case shard.OpDeleteTag:
 		var bad *wire.Refusal
@@ -55,10 +56,10 @@ func (p *batchParser) op(kind shard.OpKind, name []byte) {
 	}
 	hasLifetime := false
 	for p.bad == nil && len(p.words) > 0 && opKinds[keyword(p.words[0])] == 0 {
-		if word := p.take(nil); !hasLifetime && p.lifetime(&op, word, name) {
+		if !hasLifetime && p.lifetime(&op, name) {
 			hasLifetime = true
 		} else {
-			p.option(&op, word)
+			p.option(&op, p.take(nil))
 		}
 	}
 	if kind == shard.OpExpire && !hasLifetime {
@@ -67,18 +68,14 @@ func (p *batchParser) op(kind shard.OpKind, name []byte) {
 	p.write.Ops = append(p.write.Ops, op)
 }
 
-// lifetime reads an option that says when op's key expires, if word is one.
-func (p *batchParser) lifetime(op *shard.Op, word, name []byte) bool {
-	switch scale, timed := timeScales[keyword(word)]; {
-	case timed && (op.Kind == shard.OpPut || op.Kind == shard.OpExpire):
-		p.note(scale.applyPositive(op, p.take(word), name))
-	case is(word, "keepttl") && op.Kind == shard.OpPut:
-		op.Expiry = shard.ExpiryKeep
-	case is(word, "persist") && op.Kind == shard.OpExpire:
-		op.Expiry = shard.ExpiryNever
-	default:
+// lifetime reads an option that says when op's key expires, if one comes next.
+func (p *batchParser) lifetime(op *shard.Op, name []byte) bool {
+	lifetime, taken := command.ParseLifetime(p.words)
+	if taken == 0 || !lifetime.Suits(op.Kind) {
 		return false
 	}
+	p.words = p.words[taken:]
+	p.note(lifetime.Apply(op, keyword(name)))
 	return true
 }
 
@@ -141,21 +138,21 @@ func (c *conn) csBatch(a args) {
 }
 
 func replyPlace(o *output, r *result) {
-	o.array(2)
+	o.Array(2)
 	o.place(r.shard, r.position)
 }
 
 func replyNumber(o *output, r *result) {
-	o.array(3)
-	o.integer(r.numbers[0])
+	o.Array(3)
+	o.Integer(r.numbers[0])
 	o.place(r.shard, r.position)
 }
 
 func replyNumbers(o *output, r *result) {
-	o.array(3)
-	o.array(len(r.numbers))
+	o.Array(3)
+	o.Array(len(r.numbers))
 	for _, n := range r.numbers {
-		o.integer(n)
+		o.Integer(n)
 	}
 	o.place(r.shard, r.position)
 }

@@ -77,52 +77,52 @@ func parseTag(word []byte) ([]byte, *wire.Refusal) {
 // members writes what a change did to a collection: its type and size, whether all of its
 // members follow, those that were stored, and those that were removed.
 func (o *output) members(change *command.Change) {
-	o.array(5)
-	o.text(change.Type.String())
-	o.integer(int64(change.Size))
+	o.Array(5)
+	o.Text(change.Type.String())
+	o.Integer(int64(change.Size))
 	if change.Whole {
-		o.text("whole")
+		o.Text("whole")
 	} else {
-		o.text("part")
+		o.Text("part")
 	}
-	o.array(2 * len(change.Members))
+	o.Array(2 * len(change.Members))
 	for _, m := range change.Members {
-		if o.bulk(m.Name); change.Type == shard.TypeSortedSet {
+		if o.Bulk(m.Name); change.Type == shard.TypeSortedSet {
 			m.Value = command.AppendScore(nil, m.Score)
 		}
-		o.bulk(m.Value)
+		o.Bulk(m.Value)
 	}
-	o.array(len(change.Removed))
+	o.Array(len(change.Removed))
 	for _, name := range change.Removed {
-		o.bulk(name)
+		o.Bulk(name)
 	}
 }
 
 func replyChanges(o *output, r *result, tag []byte) {
-	changes, count := output{protocol: o.protocol}, 0
+	changes, count := o.inner(), 0
 	for _, entry := range r.entries {
 		for effect := range command.Changes(entry) {
 			if !effect.Under(tag) {
 				continue
 			}
 			count++
-			changes.array(5)
-			changes.integer(int64(entry.Position))
-			changes.text(effect.Word())
-			changes.bulk(effect.Key)
+			changes.Array(5)
+			changes.Integer(int64(entry.Position))
+			changes.Text(effect.Word())
+			changes.Bulk(effect.Key)
 			switch {
 			case effect.Type.IsCollection():
 				changes.members(&effect)
 			case effect.Kind == shard.Put:
-				changes.bulk(effect.Value)
+				changes.Bulk(effect.Value)
 			default:
-				changes.null('$')
+				changes.Null('$')
 			}
-			changes.integer(int64(effect.ExpiresAt))
+			changes.Integer(int64(effect.ExpiresAt))
 		}
 	}
-	o.array(3)
-	o.array(count)
-	o.buf = append(o.buf, changes.buf...)
+	o.Array(3)
+	o.Array(count)
+	o.Buf = append(o.Buf, changes.Buf...)
 	o.place(r.shard, r.position)
 }

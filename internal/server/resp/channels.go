@@ -82,7 +82,7 @@ func newHub(b *backend, memory int64) *pubsub.Hub {
 // planPublish answers with this server's subscribers, as a node of a Redis Cluster does.
 func (k channelKind) planPublish(a args) (step, *wire.Refusal) {
 	op := shard.Message{Channel: a[1], Sharded: k == shardedChannels, Payload: a[2]}.Op()
-	return step{ops: []shard.Op{op}, reply: func(o *output, r *result) { o.integer(int64(o.hub.Subscribers(k.channel(a[1]), r.position))) }}, nil
+	return step{ops: []shard.Op{op}, reply: func(o *output, r *result) { o.Integer(int64(o.hub.Subscribers(k.channel(a[1]), r.position))) }}, nil
 }
 
 // subscribe closes the connection if it fails for a passing cause. Some clients would take no note of the error, and all subscribe anew.
@@ -158,28 +158,28 @@ func (c *conn) unsubscribePatterns(a args) {
 
 func (c *conn) confirm(word string, name []byte, count int) {
 	if c.out.push(word); name == nil {
-		c.out.null('$')
+		c.out.Null('$')
 	} else {
-		c.out.bulk(name)
+		c.out.Bulk(name)
 	}
-	c.out.integer(int64(count))
+	c.out.Integer(int64(count))
 	c.flushIfFull()
 }
 
 // push starts what a server sends unasked: a word, and then two values.
 func (o *output) push(word string) {
-	if o.protocol == resp3 {
-		o.header('>', 3)
+	if o.Dialect == shard.RESP3 {
+		o.Header('>', 3)
 	} else {
-		o.array(3)
+		o.Array(3)
 	}
-	o.text(word)
+	o.Text(word)
 }
 
 // onlyListens reports that the client could not tell a reply from a message.
 func (c *conn) onlyListens() bool {
 	s := c.subscriber
-	return s != nil && c.out.protocol == resp2 && s.counts[plainChannels]+s.counts[shardedChannels] > 0
+	return s != nil && c.out.Dialect == shard.RESP2 && s.counts[plainChannels]+s.counts[shardedChannels] > 0
 }
 
 func (c *handler) suitsListeners() bool {

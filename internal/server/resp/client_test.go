@@ -36,11 +36,11 @@ func (c *client) extendDeadline() { _ = c.SetDeadline(time.Now().Add(2 * time.Mi
 
 func encode(words ...string) string {
 	var o output
-	o.array(len(words))
+	o.Array(len(words))
 	for _, word := range words {
-		o.text(word)
+		o.Text(word)
 	}
-	return string(o.buf)
+	return string(o.Buf)
 }
 
 func (c *client) send(raw string) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -34,13 +35,13 @@ func (k *card) state() (since shard.Instant, busy bool) {
 type identity struct {
 	socket               net.Conn
 	token, name, library string
-	protocol             protocol
+	protocol             shard.Dialect
 	channels             int
 }
 
 // updateCard follows each command that may change the identity.
 func (c *conn) updateCard() {
-	now := identity{socket: c.stream.socket, token: c.login.token, name: c.name, library: c.libraryName, protocol: c.out.protocol}
+	now := identity{socket: c.stream.socket, token: c.login.token, name: c.name, library: c.libraryName, protocol: c.out.Dialect}
 	if s := c.subscriber; s != nil {
 		now.channels = s.counts[plainChannels] + s.counts[shardedChannels]
 	}
@@ -106,11 +107,11 @@ func (c *conn) parseFilters(words args, skipSelf bool) (filters []clientFilter, 
 		case kind == "skipme" && (choice == "yes" || choice == "no"):
 			skipSelf = choice == "yes"
 		default:
-			return nil, errSyntax
+			return nil, command.ErrSyntax
 		}
 	}
 	if len(words) > 0 {
-		return nil, errSyntax
+		return nil, command.ErrSyntax
 	}
 	return append(filters, func(l listed) bool { return !skipSelf || l.conn != c }), nil
 }
@@ -137,8 +138,8 @@ func (c *conn) listClients(words args) {
 			l.conn.id, l.socket.RemoteAddr(), l.socket.LocalAddr(), l.name, now.Sub(k.born)/time.Second, idle/time.Second,
 			flags, l.channels, l.protocol, l.library, k.commands.Load(), waiting.Milliseconds())
 	}
-	if c.out.bulk(text); len(c.out.buf) >= flushBytes { // A transaction may ask a thousand times.
-		c.out.spill()
+	if c.out.Bulk(text); len(c.out.Buf) >= flushBytes { // A transaction may ask a thousand times.
+		c.out.Spill()
 	}
 }
 
@@ -162,11 +163,11 @@ func (c *conn) killClients(words args) {
 	}
 	switch {
 	case !old:
-		c.out.integer(int64(len(victims)))
+		c.out.Integer(int64(len(victims)))
 	case len(victims) == 0:
 		c.out.refusal(invalid("No such client"))
 	default:
-		c.out.ok()
+		c.out.OK()
 	}
 }
 

@@ -1,10 +1,12 @@
 package resp
 
 import (
+	"bytes"
 	"context"
-	"crypto/rand"
 	"fmt"
+	"math"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,49 +31,93 @@ func (f farPrimary) Do(ctx context.Context, req *wire.Request, plan route.Plan) 
 	}
 }
 
-func TestCommandThatIsAlwaysOvertakenEndsOverloaded(t *testing.T) {
+func atLevel(level shard.Level) func() shard.Level { return func() shard.Level { return level } }
+
+// overtake has a rival's op commit before each of the next so many writes, and returns the count of all writes.
+func (f *fakeCluster) overtake(rival shard.Op, times int32) *atomic.Int32 {
+	writes := new(atomic.Int32)
+	f.intercept = func(*wire.Request) *wire.Refusal {
+		if writes.Add(1) <= times {
+			f.apply(rival)
+		}
+		return nil
+	}
+	return writes
+}
+
+func (f *fakeCluster) longestOutcome() (longest int) {
+	f.locked(func() {
+		for _, receipt := range f.receipts {
+			longest = max(longest, len(receipt.Outcome))
+		}
+	})
+	return longest
+}
+
+var largeValue = shard.Op{Kind: shard.OpPut, Key: []byte("a"), Value: bytes.Repeat([]byte("v"), 100_000)}
+
+func TestACommandOnAHotKeyNeedsTwoAttemptsAtMost(t *testing.T) {
 	t.Parallel()
-	for _, commands := range []string{
-		"GETSET a 0", "SET a 0 GET", "GETDEL a", "GETEX a EX 100", "EXPIRE a 100 NX", "MULTI;INCR a;EXPIRE a 100 NX;EXEC",
+	for commands, wants := range map[string][2]string{ // At level 4, and at level 5. Each attempt adds 1 to the key.
+		"GETSET a 0":                        {"'2'", "'1'"},
+		"SET a 0 GET":                       {"'2'", "'1'"},
+		"GETDEL a":                          {"'2'", "'1'"},
+		"GETEX a EX 100":                    {"'2'", "'1'"},
+		"MULTI;INCR a;GET a;EXEC":           {"[:3 '3']", "[:2 '2']"},
+		"MULTI;INCR a;EXPIRE a 100 NX;EXEC": {"[:2 :1]", "[:2 :1]"},
+		"MULTI;INCR a;TTL a;EXEC":           {"[:2 :-1]", "[:2 :-1]"},
+		"EXPIRE a 100 NX;GET a":             {"'1'", "'1'"},
 	} {
-		t.Run(commands, func(t *testing.T) {
-			t.Parallel()
+		for i, level := range []shard.Level{shard.Level4, shard.Level5} {
 			f := newFake()
-			f.intercept = func(req *wire.Request) *wire.Refusal {
-				rival := shard.Write{Ops: []shard.Op{{Kind: shard.OpIncrement, Key: []byte("a"), Number: 1}}}
-				_, _ = rand.Read(rival.ID[:])
-				f.commit(&wire.Request{Shard: req.Shard, Write: rival})
-				return nil
-			}
-			_, addr := f.serve(t, Options{Router: farPrimary{f}, Timeout: 2 * time.Second})
+			f.overtake(shard.Op{Kind: shard.OpIncrement, Key: []byte("a"), Number: 1}, math.MaxInt32)
+			_, addr := f.serve(t, Options{Level: atLevel(level)})
 			c := dial(t, addr)
 			replies := c.pipeline(strings.Split(commands, ";")...)
-			c.expect(commands, replies[len(replies)-1], "-OVERLOADED too many writers...")
-		})
+			c.expect(fmt.Sprint(commands, " at level ", level), replies[len(replies)-1], wants[i])
+		}
 	}
 }
 
-func TestTurnThatComesTooLateIsNotTaken(t *testing.T) {
+func TestThePrimaryRunsACommandWithALargeOldValueThatKeepsBeingOvertaken(t *testing.T) {
 	t.Parallel()
 	f := newFake()
-	_, addr := f.serve(t, Options{Router: farPrimary{f}, Timeout: 2 * time.Second})
-	clients := make([]*client, 40) // More than can be served in time.
+	f.apply(largeValue)
+	writes := f.overtake(largeValue, math.MaxInt32)
+	_, addr := f.serve(t, Options{Router: farPrimary{f}, Level: atLevel(shard.Level5)})
+	if dial(t, addr).play("GETSET a 0 => 'vvv..."); writes.Load() != 2 {
+		t.Errorf("it took %d attempts", writes.Load())
+	}
+}
+
+func TestBelowLevel5ALargeValueThatIsAlwaysOvertakenEndsOverloaded(t *testing.T) {
+	t.Parallel()
+	f := newFake()
+	f.apply(largeValue)
+	f.overtake(largeValue, math.MaxInt32)
+	_, addr := f.serve(t, Options{Router: farPrimary{f}, Timeout: 2 * time.Second, Level: atLevel(shard.Level4)})
+	dial(t, addr).play("GETSET a 0 => -OVERLOADED too many writers...")
+}
+
+func TestEveryTransactionOnAFarHotKeyIsServed(t *testing.T) {
+	t.Parallel()
+	f := newFake()
+	_, addr := f.serve(t, Options{Router: farPrimary{f}, Timeout: 2 * time.Second, Level: atLevel(shard.Level5)})
+	clients := make([]*client, 40) // More than could be served in turn.
 	for i := range clients {
 		clients[i] = dial(t, addr)
 	}
 	for _, c := range clients {
 		c.send("MULTI\r\nINCR a\r\nGET a\r\nEXEC\r\n")
 	}
-	served := 0
+	replies := map[string]bool{}
 	for _, c := range clients {
-		if reply := c.receiveMany(4)[3]; strings.HasPrefix(reply, "[") {
-			served++
-		} else {
-			c.expect("EXEC", reply, "-OVERLOADED too many writers...")
-		}
+		replies[c.receiveMany(4)[3]] = true
 	}
-	if count := clients[0].do("GET a"); count != fmt.Sprintf("'%d'", served) {
-		t.Errorf("%d transactions succeeded, and the count is %s", served, count)
+	for i := range clients {
+		if want := fmt.Sprintf("[:%d '%[1]d']", i+1); !replies[want] {
+			t.Fatalf("%s is not among the replies %v", want, replies)
+		}
 	}
 }
 
@@ -87,7 +133,8 @@ func TestWriterOnTheSameNodeGivesWayToOneThatKeepsLosing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFake()
-			s, addr := f.serve(t, Options{})
+			f.apply(put([]byte("{a}large"), largeValue.Value)[0]) // It is too large to be logged at this level.
+			s, addr := f.serve(t, Options{Level: atLevel(shard.Level4)})
 			reaper, counter := dial(t, addr), dial(t, addr)
 			attempt, proceed := make(chan struct{}), make(chan struct{})
 			f.locked(func() {
@@ -100,7 +147,7 @@ func TestWriterOnTheSameNodeGivesWayToOneThatKeepsLosing(t *testing.T) {
 				}
 			})
 			began := time.Now() // On a machine that stalls, the claim may run out.
-			reaper.send("GETSET a 0\r\n")
+			reaper.send("MULTI\r\nGETSET a 0\r\nSTRLEN {a}large\r\nEXEC\r\n")
 			for range lossesBeforeClaim {
 				<-attempt
 				counter.pipeline(rival...)
@@ -111,9 +158,9 @@ func TestWriterOnTheSameNodeGivesWayToOneThatKeepsLosing(t *testing.T) {
 			time.Sleep(50 * time.Millisecond) // Lets the rival overtake if it may.
 			f.locked(func() { f.intercept = nil })
 			close(proceed)
-			old := reaper.receive()
+			old := reaper.receiveMany(4)[3]
 			counter.receiveMany(len(rival))
-			if got := old + " " + counter.do("GET a"); got != "'2' '1'" && time.Since(began) < maxClaimTime/2 {
+			if got := old + " " + counter.do("GET a"); got != "['2' :100000] '1'" && time.Since(began) < maxClaimTime/2 {
 				t.Errorf("the old value and the new one are %s, so the third increment did not wait", got)
 			}
 			eventually(t, "the claim is gone", func() bool { return s.backend.claims.count.Load() == 0 })
@@ -129,42 +176,39 @@ func TestClaimOfAStuckTransactionEnds(t *testing.T) {
 	eventually(t, "the claim is gone", func() bool { return s.backend.claims.count.Load() == 0 })
 }
 
-func TestThePrimaryRunsACommandThatKeepsBeingOvertaken(t *testing.T) {
+func TestALargeOldValueIsNotLogged(t *testing.T) {
 	t.Parallel()
-	for commands, want := range map[string]string{
-		"GETSET a 0": "'3'", "SET a 0 GET": "'3'", "GETDEL a": "'3'", "GETEX a EX 100": "'3'", "EXPIRE a 100 NX": ":1", "MULTI;INCR a;GET a;EXEC": "[:4 '4']",
-	} {
+	for level, losses := range map[shard.Level]int32{shard.Level4: 5, shard.Level5: 0} {
 		f := newFake()
-		f.intercept = func(*wire.Request) *wire.Refusal {
-			f.apply(shard.Op{Kind: shard.OpIncrement, Key: []byte("a"), Number: 1})
-			return nil
+		f.apply(largeValue)
+		f.overtake(largeValue, losses)
+		_, addr := f.serve(t, Options{Timeout: time.Minute, Level: atLevel(level)})
+		dial(t, addr).play(`GETEX a EX 100 => 'vvv...
+			GETEX a PERSIST => 'vvv...
+			GETSET a 0 => 'vvv...`)
+		if f.longestOutcome() > loggedBytes {
+			t.Errorf("at level %d, a receipt holds the old value", level)
 		}
-		_, addr := f.serve(t, Options{Level: func() shard.Level { return shard.Level3 }})
-		c := dial(t, addr)
-		replies := c.pipeline(strings.Split(commands, ";")...)
-		c.expect(commands, replies[len(replies)-1], want)
 	}
 }
 
-func TestALargeOldValueIsNotLoggedAfterAFewLosses(t *testing.T) {
+func TestPipelinedCommandsWithSmallOldValuesShareEntries(t *testing.T) {
 	t.Parallel()
-	f, losses, large := newFake(), 5, strings.Repeat("v", 10_000)
-	f.apply(put([]byte("a"), []byte(large))[0])
-	f.intercept = func(*wire.Request) *wire.Refusal {
-		if losses--; losses >= 0 {
-			f.apply(put([]byte("a"), []byte(large))[0])
-		}
-		return nil
+	const n = 640
+	f := newFake()
+	writes := f.overtake(shard.Op{}, 0)
+	_, addr := f.serve(t, Options{Level: atLevel(shard.Level5)})
+	c, commands := dial(t, addr), make([]string, n)
+	c.play("GETSET a 0 => $-1")
+	for i := range commands {
+		commands[i] = fmt.Sprint("GETSET a ", i+1)
 	}
-	_, addr := f.serve(t, Options{Timeout: time.Minute, Level: func() shard.Level { return shard.Level3 }})
-	dial(t, addr).play("GETSET a 0 => 'vvv...")
-	f.locked(func() {
-		for _, receipt := range f.receipts {
-			if len(receipt.Outcome) > len(large) {
-				t.Error("a receipt holds the old value")
-			}
-		}
-	})
+	for i, got := range c.pipeline(commands...) {
+		c.expect(commands[i], got, fmt.Sprintf("'%d'", i))
+	}
+	if writes.Load() > n/10 {
+		t.Errorf("%d commands took %d writes", n, writes.Load())
+	}
 }
 
 func TestAFarCommandEarnsItsWayToThePrimaryByWaiting(t *testing.T) {
@@ -178,6 +222,6 @@ func TestAFarCommandEarnsItsWayToThePrimaryByWaiting(t *testing.T) {
 		f.apply(large)
 		return nil
 	}
-	_, addr := f.serve(t, Options{Router: farPrimary{f}, Timeout: time.Minute, Level: func() shard.Level { return shard.Level3 }})
+	_, addr := f.serve(t, Options{Router: farPrimary{f}, Timeout: time.Minute, Level: atLevel(shard.Level4)})
 	dial(t, addr).play("GETSET a 0 => 'vvv...")
 }

@@ -33,7 +33,7 @@ func (c *conn) shed(write bool) {
 	if c.settle(); write {
 		c.fenceAll(fence{refusal: errCrowded, end: endless}) // The rest is shed with it.
 	}
-	c.out.buf = append(c.out.buf, crowdedReply...)
+	c.out.Buf = append(c.out.Buf, crowdedReply...)
 }
 
 // reserve takes room for a window that has used up its free jobs, as much as the

@@ -22,7 +22,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// edgeForms has the arguments of each command that is not on collections: package command draws those.
+// edgeForms has the arguments of each command that a server does more with than pass it on. Package command draws the others.
 // A word in capitals is drawn from edgeWords, the words between brackets are repeated, and a bar parts two forms.
 var edgeForms = map[string]string{
 	"quit reset readonly readwrite role asking multi exec discard unwatch dbsize cs.homes": "",
@@ -217,7 +217,7 @@ func TestEveryOtherCommandKeepsToItsBudgetAtTheEdgesOfItsLimits(t *testing.T) {
 	e, random, replies := newEdgeCluster(), rand.New(rand.NewPCG(1, 1)), bytes.NewBuffer(make([]byte, 0, mostReplyBytes+bytes.MinRead))
 	for _, name := range slices.Sorted(maps.Keys(commands)) {
 		form, known := forms[name]
-		if commands[name].collection != nil {
+		if cmd := commands[name]; cmd.onKeys != nil && !cmd.hasPlan() {
 			continue
 		} else if !known {
 			t.Fatalf("%s needs a form", name)

@@ -211,3 +211,7 @@ func (f *fakeCluster) scan(page shard.Range) (rows []shard.Row) {
 	}
 	return rows
 }
+
+func put(key, value []byte) []shard.Op {
+	return []shard.Op{{Kind: shard.OpPut, Key: key, Value: value}}
+}

@@ -50,7 +50,7 @@ func (c *conn) closedWholly() bool {
 	caller, _ := p.ask()
 	switch end := &f.farewell; {
 	case end.listens:
-	case end.replied || len(c.out.buf) > 0:
+	case end.replied || len(c.out.Buf) > 0:
 		c.flush()
 		time.Sleep(hangUpWait(caller, 0))
 		if _, quit := p.ask(); quit {

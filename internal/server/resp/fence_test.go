@@ -2,6 +2,7 @@ package resp
 
 import (
 	"io"
+	"math"
 	"net"
 	"slices"
 	"strings"
@@ -47,9 +48,10 @@ func TestNoWritePassesOneThatFailed(t *testing.T) {
 func TestNoWritePassesOneThatNeverReachedThePrimary(t *testing.T) {
 	const behind = "\nSET a 2 => -UNAVAILABLE not attempted..."
 	t.Run("contended", func(t *testing.T) {
-		s, addr := newFake().serve(t, Options{Timeout: 50 * time.Millisecond})
-		endTurn, _ := s.backend.turns.take(t.Context(), "a")
-		defer endTurn()
+		f, largest := newFake(), put([]byte("a"), make([]byte, shard.MaxValueBytes))[0]
+		f.apply(largest)
+		f.overtake(largest, math.MaxInt32)
+		_, addr := f.serve(t, Options{Timeout: 50 * time.Millisecond, Level: atLevel(shard.Level4)})
 		dial(t, addr).playAtOnce("GETSET a 1 => -OVERLOADED too many writers..." + behind)
 	})
 	t.Run("no room for its transaction", func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -59,7 +60,7 @@ func (k *fetchedKey) Receive(r *route.Result) {
 	f, rows := k.of, r.Response.Rows
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	switch k.position, k.start = r.Response.Position, len(f.values.buf); {
+	switch k.position, k.start = r.Response.Position, len(f.values.Buf); {
 	case r.Err != nil:
 	case k.reply != nil:
 		if k.served = f.takes(rows); k.served {
@@ -69,10 +70,10 @@ func (k *fetchedKey) Receive(r *route.Result) {
 		}
 	case len(rows) == 1 && rows[0].Type == shard.TypeString:
 		if k.served, k.exists = f.takes(rows), rows[0].Exists(); k.served {
-			f.values.buf = append(f.values.buf, rows[0].Value...)
+			f.values.Buf = append(f.values.Buf, rows[0].Value...)
 		}
 	}
-	k.end = len(f.values.buf)
+	k.end = len(f.values.Buf)
 	if f.open--; f.open == 0 {
 		if f.done <- struct{}{}; f.parked != nil {
 			link.Unpark(f.parked)
@@ -95,7 +96,7 @@ func (c *conn) startFetch() bool {
 		return false
 	}
 	f := fetches.Get().(*fetch)
-	f.keys, f.values = slices.Grow(f.keys[:0], n)[:n], output{buf: f.values.buf[:0], protocol: c.out.protocol}
+	f.keys, f.values = slices.Grow(f.keys[:0], n)[:n], output{Writer: command.Writer{Buf: f.values.Buf[:0], Dialect: c.out.Dialect}}
 	f.began, f.open, f.bytes, f.room = c.view.arrival, n, 0, c.held.free
 	c.fetch = f
 	i := 0
@@ -214,17 +215,17 @@ func (c *conn) replyFetched(f *fetch) (commands, keys int) {
 			}
 		}
 		if read.mget {
-			c.out.array(read.keys)
+			c.out.Array(read.keys)
 		}
 		for range read.keys {
 			k := &f.keys[keys]
 			switch c.server.backend.session.Observe(c.gets[keys].Shard, k.position); {
 			case k.reply != nil:
-				c.out.buf = append(c.out.buf, f.values.buf[k.start:k.end]...)
+				c.out.Buf = append(c.out.Buf, f.values.Buf[k.start:k.end]...)
 			case k.exists:
-				c.out.bulk(f.values.buf[k.start:k.end])
+				c.out.Bulk(f.values.Buf[k.start:k.end])
 			default:
-				c.out.null('$')
+				c.out.Null('$')
 			}
 			keys++
 		}

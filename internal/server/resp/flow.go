@@ -126,7 +126,7 @@ func (c *conn) push(p *ticket) {
 			t = &track{shard: j.shard}
 			f.tracks[j.shard], f.ready = t, append(f.ready, t)
 		}
-		if j.kind == atomicSteps {
+		if j.transaction != nil {
 			p.commandBytes += j.transaction.retained
 		}
 		j.at, t.waiting = c.commandAt, append(t.waiting, task{j, p})
@@ -206,7 +206,7 @@ func (c *conn) keepFlowing() {
 }
 
 func (c *conn) sendReplies() {
-	if len(c.out.buf) > 0 {
+	if len(c.out.Buf) > 0 {
 		c.flush()
 	}
 }

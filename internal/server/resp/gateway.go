@@ -7,6 +7,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -103,11 +104,11 @@ func (c *conn) runInFlow(cmd *handler, a args) bool {
 		a = a.clone()
 		c.push(&ticket{reply: func(*output) { cmd.run(c, a) }})
 	case "cs.resume": // It binds the commands behind it.
-		written := len(c.out.buf)
+		written := len(c.out.Buf)
 		cmd.run(c, a)
-		reply := slices.Clone(c.out.buf[written:])
-		c.out.buf = c.out.buf[:written]
-		c.push(&ticket{reply: func(o *output) { o.buf = append(o.buf, reply...) }})
+		reply := slices.Clone(c.out.Buf[written:])
+		c.out.Buf = c.out.Buf[:written]
+		c.push(&ticket{reply: func(o *output) { o.Buf = append(o.Buf, reply...) }})
 	default:
 		return false
 	}
@@ -182,5 +183,5 @@ func replyDeleted(o *output, jobs []*job) {
 	if all.refusal != nil && wrote {
 		all.refusal = wire.Refuse(wire.Unknown, "only some of the keys may have been deleted: %s", all.refusal.Reason)
 	}
-	(&step{reply: replySum}).answer(o, &all)
+	(&step{planned: command.ReplySum}).answer(o, &all)
 }

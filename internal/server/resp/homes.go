@@ -35,7 +35,7 @@ func (c *conn) csTag(a args) {
 	if tag, err := homes.Tag(region, string(a[2])); err != nil {
 		c.out.refusal(invalid("%v", err))
 	} else {
-		c.out.text(tag)
+		c.out.Text(tag)
 	}
 }
 
@@ -44,12 +44,12 @@ func (c *conn) csHomes(args) {
 	if !ok {
 		return
 	}
-	c.out.array(len(homes))
+	c.out.Array(len(homes))
 	for _, home := range homes {
-		c.out.array(4)
-		c.out.text(string(home.Name))
-		c.out.integer(int64(home.First))
-		c.out.integer(int64(home.Last))
-		c.out.text(string(home.Region))
+		c.out.Array(4)
+		c.out.Text(string(home.Name))
+		c.out.Integer(int64(home.First))
+		c.out.Integer(int64(home.Last))
+		c.out.Text(string(home.Region))
 	}
 }

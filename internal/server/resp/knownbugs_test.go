@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
-	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -60,20 +59,5 @@ func TestAStopDoesNotWaitForAClientThatHasItsReply(t *testing.T) {
 		t.Errorf("the stop took %v", took)
 	} else if took > hiccupTime/2 {
 		bug.Errorf("it refused clients until %v after the write", took)
-	}
-}
-
-func TestThePrimaryRunsACommandWithALargeOldValueThatKeepsBeingOvertaken(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Always(t, "far-getset-starves-again", "GETSET gave -OVERLOADED too many writers")
-	f, large := newFake(), put([]byte("a"), []byte(strings.Repeat("v", 10_000)))[0]
-	f.apply(large)
-	f.intercept = func(*wire.Request) *wire.Refusal {
-		f.apply(large)
-		return nil
-	}
-	_, addr := f.serve(t, Options{Router: farPrimary{f}, Timeout: 2 * time.Second, Level: func() shard.Level { return shard.Level3 }})
-	if got := dial(t, addr).do("GETSET a 0"); !strings.HasPrefix(got, "'vvv") {
-		bug.Errorf("GETSET gave %s", got)
 	}
 }

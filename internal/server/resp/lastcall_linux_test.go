@@ -237,7 +237,7 @@ func TestOnlyAWriterThatTakesItsRepliesGetsOvertime(t *testing.T) {
 		node := u.accept()
 		u.server.closing.Store(true)
 		if node.lastCall.wrote.Store(c.wrote); c.replies {
-			node.out.ok()
+			node.out.OK()
 			node.flush()
 		}
 		node.cut(c.overtime)

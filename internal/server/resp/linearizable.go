@@ -176,6 +176,6 @@ func (v *view) plainAge() time.Duration {
 func setReadOnly(readOnly bool) func(*conn, args) {
 	return func(c *conn, _ args) {
 		c.view.setReadOnly(readOnly)
-		c.out.ok()
+		c.out.OK()
 	}
 }

@@ -152,7 +152,7 @@ func countRounds(t *testing.T, f *fakeCluster, waits bool, during func(*wire.Req
 	c.stream.buf = []byte(strings.Join(commands, "\r\n") + "\r\n")
 	c.runBatch()
 	c.settle()
-	return strings.Join(strings.Fields(string(c.out.buf)), " "), len(counter.rounds)
+	return strings.Join(strings.Fields(string(c.out.Buf)), " "), len(counter.rounds)
 }
 
 func (f *fakeCluster) apply(op shard.Op) {

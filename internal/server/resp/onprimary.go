@@ -3,135 +3,154 @@ package resp
 import (
 	"context"
 	"slices"
-	"time"
 
-	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// A transaction that writes and uses collections cannot be rehearsed, since only a copy has their members. The primary
-// evaluates all of it, reads included, and logs what those found in the outcome. So it never starts over, however hot its keys are.
+// A transaction that writes becomes one write, whose ops include its reads. The primary evaluates all of it, and
+// logs what the reads found in the outcome. So it does not start over, however hot its keys are, unless it has
+// left large values out of the log: see oldvalues.go.
 
-// replyBytesPerLoss bounds the values of any other transaction that goes there because it keeps losing. Members remember
-// those for minutes, in memory that all their shards share. So each lost attempt earns little more than a write's own receipt takes.
-const replyBytesPerLoss = 128
+var errContended = wire.Refuse(wire.Overloaded, "too many writers compete for the key, and nothing was written")
 
-// earnedBytes also counts the time spent, since a far writer has time for few attempts.
-func earnedBytes(lost int, spent time.Duration) int {
-	return max(lost, int(spent/lossTime)) * replyBytesPerLoss
-}
-
-// valueBytes returns how much of the rows that it has read the primary would log.
-func (t *transaction) valueBytes(rows []shard.Row) (bytes int) {
-	if slices.ContainsFunc(t.steps, func(s step) bool { return len(s.keys) > 0 && !s.needsNoValues }) {
-		for i := range rows {
-			bytes += len(rows[i].Value)
-		}
-	}
-	return bytes
-}
-
-func (t *transaction) needsPrimary() bool {
-	return t.changes() && slices.ContainsFunc(t.steps, func(s step) bool { return s.usesCollections() })
-}
-
-// primaryOps appends the ops that do all of a step.
-func (s *step) primaryOps(ops []shard.Op) []shard.Op {
-	if s.queries != nil {
-		return append(ops, shard.Op{Kind: shard.OpCommand, Key: s.keys[0], Value: s.queries[0], Optional: true})
-	}
-	for _, key := range s.keys {
-		read := shard.Op{Kind: shard.OpRead, Key: key, Number: 1}
-		if s.needsNoValues {
-			read.Number = 0
-		}
-		ops = append(ops, read)
-	}
-	for _, op := range s.ops {
-		if s.guard != nil {
-			op = *s.guarded
-		} else if op.Kind == shard.OpIncrement {
-			op.Kind = shard.OpTryIncrement
-		}
-		op.Optional = true
-		ops = append(ops, op)
-	}
-	return ops
-}
-
-func (t *transaction) primaryOps() (ops []shard.Op) {
+// primaryOps returns the ops that do all of the transaction. None of them can fail the others.
+func (t *transaction) primaryOps() []shard.Op {
+	ops := make([]shard.Op, 0, len(t.steps)+1)
 	for i := range t.steps {
-		ops = t.steps[i].primaryOps(ops)
+		s := &t.steps[i]
+		if s.queries != nil {
+			ops = append(ops, shard.Op{Kind: shard.OpCommand, Key: s.keys[0], Value: s.queries[0], Optional: true})
+			continue
+		}
+		for _, key := range s.keys {
+			read := shard.Op{Kind: shard.OpRead, Key: key, Number: 1}
+			if s.skipsValues {
+				read.Number = 0
+			}
+			ops = append(ops, read)
+		}
+		for _, op := range s.ops {
+			if op.Kind == shard.OpIncrement {
+				op.Kind = shard.OpTryIncrement
+			}
+			op.Optional = true
+			ops = append(ops, op)
+		}
 	}
 	return ops
 }
 
-// dealOps gives each step its part of what came of primaryOps, which start at an index.
-func (t *transaction) dealOps(all *result, at int) {
+// deal gives each step its part of what came of a write. That ended with the ops, which stand for primaryOps.
+func (t *transaction) deal(whole *result, ops []shard.Op, spared fetched) {
+	all, at := whole.ofOps(len(whole.numbers)-len(ops), len(ops)), 0
+	rows := spared.rowsRead(ops, &all)
 	for i := range t.steps {
 		s, r := &t.steps[i], &t.results[i]
 		if s.queries != nil {
 			var reply output
 			replyCommand(&reply, new(all.ofOps(at, 1)))
-			r.rows, at = []shard.Row{{Value: reply.buf}}, at+1
+			r.rows, at = []shard.Row{{Value: reply.Buf}}, at+1
 			continue
 		}
 		*r = all.ofOps(at+len(s.keys), len(s.ops))
-		r.rows = make([]shard.Row, len(s.keys))
-		for k := range s.keys {
-			if r.now = shard.WallTime(all.numbers[at+k]); all.replies != nil {
-				r.rows[k] = command.RowIn(all.replies[at+k])
+		if r.rows = rows[at:][:len(s.keys)]; s.timed {
+			r.now = shard.WallTime(all.numbers[at])
+		}
+		if s.increments() && len(r.replyOf(0)) > 0 {
+			r.refusal = wire.RefusalIn(r.replyOf(0))
+		}
+		at += len(s.keys) + len(s.ops)
+	}
+}
+
+// job returns what runs the transaction. One that needs nothing but its write can share an entry like any other.
+func (t *transaction) job(b *backend) *job {
+	t.results = make([]result, len(t.steps))
+	j := &job{kind: atomicSteps, shard: t.shard, transaction: t, step: step{reply: t.reply}}
+	if !t.changes() {
+		return j
+	}
+	if t.valueKeys = t.fetchableKeys(); t.valueKeys != nil {
+		t.credit = &b.credits[t.shard]
+	}
+	fetches := t.credit != nil && (!t.credit.positive() || b.level() < shard.Level5)
+	if fetches || len(t.watches)+len(t.lostMarks) > 0 {
+		return j
+	}
+	ops := t.primaryOps()
+	if (&step{ops: ops}).check(t.shard, b.shards) == nil {
+		j.kind, j.step.ops = plainWrite, ops
+		j.step.reply = func(o *output, r *result) {
+			if r.numbers != nil { // Otherwise it has run by itself after all.
+				t.deal(r, ops, nil)
+				t.countReads(b.meter, nil)
+			}
+			t.reply(o, r)
+		}
+	}
+	return j
+}
+
+// fetchableKeys returns the keys whose values the steps show. It returns none if only the primary can tell those.
+func (t *transaction) fetchableKeys() [][]byte {
+	if slices.ContainsFunc(t.steps, func(s step) bool { return s.runsCommand() }) {
+		return nil
+	}
+	return t.keysOf(func(s *step) bool { return !s.skipsValues })
+}
+
+// runOnPrimary fills in the results of a transaction that writes, or returns why it cannot.
+func (t *transaction) runOnPrimary(ctx context.Context, l *lane) *wire.Refusal {
+	competing, cancel := timeToCompete(ctx)
+	defer cancel()
+	tries := contest{precedence: &l.claims}
+	defer tries.end()
+	for lost, tooLargeToLog := 0, false; ; {
+		var spared fetched
+		if t.valueKeys != nil {
+			// The rows may be old, since the write checks them. After a failed check, the session holds the position that was missed.
+			tries.begin(ctx, t.valueKeys)
+			before := l.get(ctx, t.valueKeys)
+			if before.refusal != nil {
+				return before.refusal
+			}
+			if tooLargeToLog || !l.mayLog(before.rows, lost) {
+				spared = fetchedOf(t.valueKeys, before.rows)
 			}
 		}
-		if at += len(s.keys) + len(s.ops); s.mayFail() && r.replies != nil && len(r.replies[0]) > 0 {
-			r.refusal = wire.RefusalIn(r.replies[0])
+		if lost > 0 && competing.Err() != nil {
+			return errContended
 		}
-	}
-}
-
-// job returns what runs a transaction. One that the primary evaluates, with nothing watched, can share an entry like any write.
-func (t *transaction) job(shards int) *job {
-	if len(t.watches)+len(t.lostMarks) == 0 && t.needsPrimary() {
-		s := step{ops: t.primaryOps(), reply: func(o *output, r *result) {
-			t.dealOps(r, 0)
-			t.replyAll(o, r)
-		}}
-		if s.check(t.shard, shards) == nil {
-			return &job{kind: plainWrite, shard: t.shard, step: s}
-		}
-	}
-	return &job{kind: atomicSteps, shard: t.shard, transaction: t, step: step{reply: t.replyAll}}
-}
-
-func (t *transaction) runOnPrimary(ctx context.Context, l *lane) *wire.Refusal {
-	for own := t.primaryOps(); ; {
-		ops := slices.Concat(t.watches, own)
-		if bad := (&step{ops: ops}).check(t.shard, l.shards); bad != nil {
-			return bad
-		}
-		r := l.write(ctx, shard.Write{Ops: ops})[0]
-		if r.refusal == nil {
-			t.dealOps(&r, len(t.watches))
-		}
-		if r.failure != shard.ConditionFailed {
+		switch r := t.attempt(ctx, l, spared); {
+		case r.failure == shard.ConditionFailed && r.failedOp() < len(t.watches):
+			if bad := t.reviewWatches(ctx, l, &r); bad != nil || t.broken {
+				return bad
+			}
+		case r.failure == shard.ConditionFailed:
+			lost++
+		case r.failure == shard.EffectsTooLarge && t.valueKeys != nil && spared == nil && !tooLargeToLog:
+			tooLargeToLog = true
+		default:
 			return r.refusal
 		}
-		if bad := t.reviewWatches(ctx, l, &r); bad != nil || t.broken {
-			return bad
-		}
 	}
 }
 
-// onlyOnString makes a step that reads a key's value write nothing if the key holds a collection.
-func (s step) onlyOnString() step {
-	s.guard = func(_ *rehearsal, row *rehearsedRow) bool { return row.Type == shard.TypeString }
-	switch s.guarded = new(s.ops[0]); s.guarded.If {
-	case shard.Always:
-		s.guarded.If = shard.IfNoCollection
-	case shard.IfExists:
-		s.guarded.If = shard.IfString
-	default:
+// attempt sends the transaction as one write, and fills in the results if that succeeds.
+func (t *transaction) attempt(ctx context.Context, l *lane, spared fetched) result {
+	own := t.primaryOps()
+	ops := slices.Concat(t.watches, spared.spare(own))
+	if len(ops) > shard.MaxBatchKeys { // There is no room for the checks.
+		ops, spared = slices.Concat(t.watches, own), nil
 	}
-	return s
+	if bad := (&step{ops: ops}).check(t.shard, l.shards); bad != nil {
+		return result{refusal: bad}
+	}
+	r := l.write(ctx, shard.Write{Ops: ops})[0]
+	if r.refusal == nil {
+		t.deal(&r, ops[len(ops)-len(own):], spared)
+		t.countReads(l.meter, t.valueKeys)
+	}
+	return r
 }

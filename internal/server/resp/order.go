@@ -42,7 +42,7 @@ func (c *conn) csOrder(a args) {
 		c.out.refusal(invalid("the order must be ALL or SHARD"))
 		return
 	}
-	c.out.ok()
+	c.out.OK()
 }
 
 // lane returns a shard's lane, without jobs. Pass it to remember once it has run.

@@ -187,38 +187,12 @@ func (p *parser) skip(buf []byte) (used int, status parseStatus) {
 
 func parseInt(word []byte) (int64, bool) { return command.ParseInteger(word) }
 
-// is reports whether word is the lower-case keyword, in any case.
-func is(word []byte, keyword string) bool {
-	if len(word) != len(keyword) {
-		return false
-	}
-	for i, b := range word {
-		if lower(b) != keyword[i] {
-			return false
-		}
-	}
-	return true
-}
+func is(word []byte, keyword string) bool { return command.Is(word, keyword) }
 
-func lower(b byte) byte {
-	if 'A' <= b && b <= 'Z' {
-		return b + 'a' - 'A'
-	}
-	return b
-}
-
-// maxQuotedBytes bounds how much of a user's word an error repeats.
-const maxQuotedBytes = 128
+const maxQuotedBytes = command.MaxQuotedBytes
 
 // keyword returns the start of word in lower case.
 func keyword(word []byte) string {
 	var store [maxQuotedBytes]byte
-	return string(appendLower(store[:0], word[:min(len(word), len(store))]))
-}
-
-func appendLower(dst, word []byte) []byte {
-	for _, b := range word {
-		dst = append(dst, lower(b))
-	}
-	return dst
+	return string(command.AppendLower(store[:0], word[:min(len(word), len(store))]))
 }

@@ -211,9 +211,9 @@ func hotConn() (runBatch func() []byte) {
 	c.logOut()
 	c.stream.buf = []byte(strings.Repeat(encode("GET", "key:000000000042"), 32))
 	return func() []byte {
-		c.stream.start, c.out.buf = 0, c.out.buf[:0]
+		c.stream.start, c.out.Buf = 0, c.out.Buf[:0]
 		c.runBatch()
-		return c.out.buf
+		return c.out.Buf
 	}
 }
 

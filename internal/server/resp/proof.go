@@ -32,7 +32,7 @@ func (c *conn) claimWrites(flights []*flight, insist bool) []*flight {
 	}
 	f.unproven = append(f.unproven, flights...)
 	insist = insist || f.flights == len(f.unproven)
-	if tried && !insist && len(c.out.buf)+len(c.stream.kept) == 0 {
+	if tried && !insist && len(c.out.Buf)+len(c.stream.kept) == 0 {
 		return nil
 	}
 	failure := c.seekProof(insist)
@@ -46,7 +46,7 @@ func (c *conn) claimWrites(flights []*flight, insist bool) []*flight {
 
 // proveBeforeReplies comes before a write that may block for long. Other connections may be waiting for the unproven flights.
 func (c *conn) proveBeforeReplies() {
-	if c.flow != nil && len(c.flow.unproven) > 0 && len(c.out.buf) > 0 {
+	if c.flow != nil && len(c.flow.unproven) > 0 && len(c.out.Buf) > 0 {
 		c.startWrites(nil, true)
 	}
 }
@@ -91,9 +91,9 @@ func (c *conn) sendOneByte() bool {
 		next, s.kept = s.kept, nil
 	case s.replies.size() > 0:
 		_, err = s.replies.take(next)
-	case len(c.out.buf) > 0:
-		next[0] = c.out.buf[0]
-		c.out.buf = slices.Delete(c.out.buf, 0, 1)
+	case len(c.out.Buf) > 0:
+		next[0] = c.out.Buf[0]
+		c.out.Buf = slices.Delete(c.out.Buf, 0, 1)
 	default:
 		return false
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -67,7 +68,7 @@ func (c *conn) slowlog(a args) {
 	l := &c.server.slow
 	switch sub := keyword(a[1]); {
 	case sub == "len" && len(a) == 2:
-		c.out.integer(int64(len(l.shownTo(&c.login))))
+		c.out.Integer(int64(len(l.shownTo(&c.login))))
 	case sub == "get" && len(a) == 2:
 		c.replySlow(defaultSlowPage)
 	case sub == "get" && len(a) == 3:
@@ -84,7 +85,7 @@ func (c *conn) slowlog(a args) {
 		l.mu.Lock()
 		l.entries = nil
 		l.mu.Unlock()
-		c.out.ok()
+		c.out.OK()
 	}
 }
 
@@ -94,22 +95,22 @@ func (c *conn) replySlow(count int64) {
 	if count >= 0 {
 		entries = entries[:min(count, int64(len(entries)))]
 	}
-	o.array(len(entries))
+	o.Array(len(entries))
 	for _, e := range entries {
 		words := describeHead(e.batch.head[:e.batch.headSize])
 		if e.batch.commands > 1 {
 			words = append(words, fmt.Sprintf("... (in a batch of %d commands)", e.batch.commands))
 		}
-		o.array(6)
-		o.integer(e.id)
-		o.integer(e.at.Unix())
-		o.integer(e.took.Microseconds())
-		o.array(len(words))
+		o.Array(6)
+		o.Integer(e.id)
+		o.Integer(e.at.Unix())
+		o.Integer(e.took.Microseconds())
+		o.Array(len(words))
 		for _, word := range words {
-			o.text(word)
+			o.Text(word)
 		}
-		o.text(e.client.socket.RemoteAddr().String())
-		o.text(e.client.name)
+		o.Text(e.client.socket.RemoteAddr().String())
+		o.Text(e.client.name)
 	}
 }
 
@@ -160,7 +161,7 @@ func (c *conn) setSlowTime(name, value []byte) *wire.Refusal {
 	case c.login.access < auth.Admin:
 		return errNeedsAdmin("config set")
 	case !ok:
-		return errNotInteger
+		return command.ErrNotInteger
 	}
 	c.server.slow.micros.Store(micros)
 	return nil

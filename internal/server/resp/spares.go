@@ -44,7 +44,7 @@ func (c *conn) borrowSpare() {
 		return
 	}
 	if c.spare = c.server.spares.take(); c.spare != nil {
-		c.ownBuf, c.out.buf = c.out.buf, append(c.spare, c.out.buf...)
+		c.ownBuf, c.out.Buf = c.out.Buf, append(c.spare, c.out.Buf...)
 	}
 }
 
@@ -53,9 +53,9 @@ func (c *conn) returnSpare() {
 	if c.spare == nil {
 		return
 	}
-	if cap(c.out.buf) > spareBytes {
-		c.ownBuf = c.out.buf // So that shrink learns of the large answer.
+	if cap(c.out.Buf) > spareBytes {
+		c.ownBuf = c.out.Buf // So that shrink learns of the large answer.
 	}
 	c.server.spares.give(c.spare)
-	c.out.buf, c.spare, c.ownBuf = c.ownBuf, nil, nil
+	c.out.Buf, c.spare, c.ownBuf = c.ownBuf, nil, nil
 }

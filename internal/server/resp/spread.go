@@ -20,7 +20,7 @@ func (c *conn) startSpread(s step) {
 		for i := range found {
 			all.rows[i] = found[i].rows[0]
 		}
-		s.reply(o, &all)
+		s.answer(o, &all)
 	})
 }
 

@@ -3,6 +3,7 @@ package resp
 import (
 	"slices"
 
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -13,16 +14,14 @@ import (
 type step struct {
 	keys [][]byte   // Read, before the ops.
 	ops  []shard.Op // Written atomically.
-	// guard, if set, sees the row of keys[0], and says whether the ops happen.
-	guard func(*rehearsal, *rehearsedRow) bool
-	// guarded is then its one op, with a condition that has the primary do the same.
-	guarded *shard.Op
 	// queries is nil, or has the one command that reads the keys. Its reply is the value of the first row.
-	queries       []shard.Command
-	needsNoValues bool // Of its keys.
-	reply         func(*output, *result)
-	// suspect says that its increment may be what failed a transaction, so its key is read too.
-	suspect bool
+	queries []shard.Command
+	reply   func(*output, *result)
+
+	// These come from a command.Plan. If planned is set, it takes the place of reply.
+	planned     func(*command.Writer, command.Found)
+	skipsValues bool
+	timed       bool
 }
 
 // result is what came of a step or a request.
@@ -32,24 +31,37 @@ type result struct {
 	shard    shard.ID
 	position shard.Position
 	rows     []shard.Row // One for each key.
-	numbers  []int64     // One for each op. All are zero if the guard said no.
+	numbers  []int64     // One for each op.
 	replies  [][]byte    // Nil, or one for each op. See shard.Outcome.
 	entries  []shard.Entry
 	now      shard.WallTime // At which a write saw the rows, or zero.
 }
 
+// replyOf returns that of one op, or nothing if its number says it all.
+func (r *result) replyOf(op int) []byte {
+	if r.replies == nil {
+		return nil
+	}
+	return r.replies[op]
+}
+
 func (s *step) answer(o *output, r *result) {
-	if r.refusal != nil {
-		o.refusal(r.refusal)
-	} else {
+	now, bad := r.now, r.refusal
+	if s.timed && bad == nil && now == 0 && r.rows[0].ExpiresAt != 0 {
+		now, bad = o.now(r.shard)
+	}
+	switch {
+	case bad != nil:
+		o.refusal(bad)
+	case s.planned != nil:
+		s.planned(&o.Writer, command.Found{Rows: r.rows, Results: r.numbers, Now: now})
+	default:
 		s.reply(o, r)
 	}
 }
 
-// mayFail reports whether an op can fail because of what its key holds.
-func (s *step) mayFail() bool {
-	return slices.ContainsFunc(s.ops, func(op shard.Op) bool { return op.Kind == shard.OpIncrement })
-}
+// increments reports that the step's one op can fail because of what its key holds.
+func (s *step) increments() bool { return len(s.ops) == 1 && s.ops[0].Kind == shard.OpIncrement }
 
 func (s *step) keyByKey() []shard.Op { return (&shard.Write{Ops: s.ops}).KeyByKey() }
 
@@ -93,26 +105,7 @@ func invalid(format string, values ...any) *wire.Refusal {
 	return wire.Refuse(wire.Invalid, format, values...)
 }
 
-// Errors that Redis has too are worded as there, because clients match on them.
-var (
-	errSyntax     = invalid("syntax error")
-	errNotInteger = wire.Explain(shard.Outcome{Failure: shard.NotAnInteger})
-	errCrossShard = invalid("the keys are in different shards, so this cannot be atomic and nothing was done; " +
-		"give them a common {tag}, or send separate commands outside MULTI")
-)
+var errCrossShard = invalid("the keys are in different shards, so this cannot be atomic and nothing was done; " +
+	"give them a common {tag}, or send separate commands outside MULTI")
 
-func errArity(name string) *wire.Refusal {
-	return invalid("wrong number of arguments for '%s' command", name)
-}
-
-func replyOK(o *output, _ *result)    { o.ok() }
-func replyValue(o *output, r *result) { o.stringValue(&r.rows[0]) }
-
-// replySum answers with the sum of the ops' results.
-func replySum(o *output, r *result) {
-	var sum int64
-	for _, n := range r.numbers {
-		sum += n
-	}
-	o.integer(sum)
-}
+func replyOK(o *output, _ *result) { o.OK() }

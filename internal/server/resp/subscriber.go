@@ -26,7 +26,7 @@ type subscriber struct {
 
 	// floor is a lock on the socket's sending side, and on the fields below.
 	floor    chan struct{}
-	protocol protocol
+	protocol shard.Dialect
 	token    string
 }
 
@@ -70,7 +70,7 @@ func (c *conn) takeFloor() {
 // yieldFloor follows a batch, unless that has left a reply unfinished.
 func (c *conn) yieldFloor() {
 	if s := c.subscriber; s != nil && s.inBatch && len(c.stream.kept) == 0 && !c.done {
-		s.inBatch, s.protocol, s.token = false, c.out.protocol, c.login.token
+		s.inBatch, s.protocol, s.token = false, c.out.Dialect, c.login.token
 		c.updateCard()
 		<-s.floor
 	}
@@ -96,15 +96,15 @@ const pieceBytes = 16 << 10
 func (o *output) messages(all []*pubsub.Message, flush func()) {
 	for _, m := range all {
 		o.push(string(kindOf(m.Channel)) + "message")
-		o.text(m.Channel.Name)
-		o.header('$', int64(len(m.Payload)))
+		o.Text(m.Channel.Name)
+		o.Header('$', int64(len(m.Payload)))
 		rest := m.Payload
-		for len(o.buf)+len(rest) > pieceBytes {
-			room := max(0, pieceBytes-len(o.buf))
-			o.buf, rest = append(o.buf, rest[:room]...), rest[room:]
+		for len(o.Buf)+len(rest) > pieceBytes {
+			room := max(0, pieceBytes-len(o.Buf))
+			o.Buf, rest = append(o.Buf, rest[:room]...), rest[room:]
 			flush()
 		}
-		o.buf = append(append(o.buf, rest...), '\r', '\n')
+		o.Buf = append(append(o.Buf, rest...), '\r', '\n')
 	}
 }
 
@@ -130,18 +130,18 @@ func (s *subscriber) send() {
 	o := messageBuffers.Get().(*output)
 	defer messageBuffers.Put(o)
 	flush := func() {
-		if _, err := s.socket.Write(o.buf); err != nil {
+		if _, err := s.socket.Write(o.Buf); err != nil {
 			_ = s.socket.Close()
 			s.leave()
 		}
-		o.buf = o.buf[:0]
+		o.Buf = o.Buf[:0]
 	}
 	for messages := s.Borrow(flushBytes); len(messages) > 0; messages = s.Borrow(flushBytes) {
 		if authorize := s.server.opts.Authorize; authorize != nil && authorize(s.token) == auth.None {
 			s.End(&route.Error{Refusal: *errBadToken})
 			return
 		}
-		o.protocol = s.protocol
+		o.Dialect = s.protocol
 		o.messages(messages, flush)
 		flush()
 	}

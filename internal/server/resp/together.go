@@ -27,7 +27,7 @@ func (l *lane) interleaved(jobs []*job) (n int) {
 	overwrites := func(op shard.Op) bool { return read[string(op.Key)] }
 	for _, j := range jobs {
 		keys, size = keys+len(j.step.keys)+len(j.step.ops), size+j.step.writeBytes()
-		if !j.linearizable && j.kind != plainWrite || j.showsPosition || j.step.usesCollections() || keys > shard.MaxBatchKeys || size > maxMergedBytes {
+		if !j.mayGoTogether() || keys > shard.MaxBatchKeys || size > maxMergedBytes {
 			break
 		}
 		// A read must show the state at some position (R2), so its key changes no more in this entry.
@@ -51,6 +51,12 @@ func (l *lane) interleaved(jobs []*job) (n int) {
 	return n
 }
 
+// mayGoTogether reports that the job is a linearizable read of rows, or a write that returns no value.
+func (j *job) mayGoTogether() bool {
+	suits := j.linearizable && !j.showsPosition || j.kind == plainWrite && j.rows() == 0
+	return suits && !j.step.runsCommand()
+}
+
 // runTogether reports whether it has answered the jobs. If not, it has written nothing.
 func (l *lane) runTogether(jobs []*job) bool {
 	ctx, cancel := context.WithTimeout(l.ctx, l.timeFor(jobs[0], true))
@@ -60,20 +66,17 @@ func (l *lane) runTogether(jobs []*job) bool {
 	for i, j := range jobs {
 		t.steps[i] = j.step
 	}
-	keys := t.keys()
-	before := l.get(ctx, keys)
-	if before.refusal != nil {
-		return false
+	var spared fetched
+	if t.valueKeys = t.fetchableKeys(); t.valueKeys != nil {
+		before := l.get(ctx, t.valueKeys)
+		if before.refusal != nil {
+			return false
+		}
+		spared = fetchedOf(t.valueKeys, before.rows)
 	}
-	h := rehearsal{keys: keys, rows: before.rows, guess: l.now()}
-	ops, writers := h.play(&t)
-	r := l.write(ctx, shard.Write{Ops: ops})[0]
+	r := t.attempt(ctx, l, spared)
 	if r.refusal != nil && !r.unsettled() {
 		return false
-	}
-	if r.refusal == nil {
-		h.confirm(&t, writers, r.numbers, r.position)
-		t.countRepeats(l.meter)
 	}
 	for i, j := range jobs {
 		if j.result = t.results[i]; r.refusal != nil && j.linearizable {

@@ -28,7 +28,7 @@ func (c *conn) csToken(a args) {
 	}
 	caughtUp := c.catchUp(only, age)
 	if !caughtUp && ownAge < shard.MaxAge {
-		c.out.text(session.BarrierToken())
+		c.out.Text(session.BarrierToken())
 		return
 	}
 	if resumed != nil {
@@ -40,7 +40,7 @@ func (c *conn) csToken(a args) {
 			session.Merge(resumed)
 		}
 	}
-	c.out.text(session.ShortToken(only...))
+	c.out.Text(session.ShortToken(only...))
 }
 
 // catchUp raises the node's session to all that a read of some age would have to show
@@ -74,9 +74,9 @@ func (c *conn) csResume(a args) {
 		resumed = c.newSession()
 	}
 	if err := resumed.Resume(string(a[1])); err != nil {
-		c.out.failure(err.Error())
+		c.out.Failure(err.Error())
 		return
 	}
 	c.view.resumed, c.view.tokenEnd = resumed, c.stream.cursor()
-	c.out.ok()
+	c.out.OK()
 }

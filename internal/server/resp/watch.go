@@ -34,7 +34,7 @@ func (c *conn) watch(a args) {
 	for i, key := range keys {
 		t.watches = append(t.watches, shard.Unchanged(key, found[i].rows[0].Version, found[i].position))
 	}
-	c.out.ok()
+	c.out.OK()
 }
 
 // readUnexpired reads keys at age 0, after the deletes of those that are due. Such a

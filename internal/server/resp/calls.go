@@ -10,43 +10,49 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// A command on hashes, sets or sorted sets runs where the data is, and its reply comes back ready to
-// send. So this file only finds its keys. See package command.
+// This file turns the commands of the engine's table into steps. One that has a command.Plan becomes reads of rows
+// and ops. Any other runs where the data is, and its reply comes back ready to send.
 
 var keySpans = [...]keySpan{
-	command.OneKey: oneKey, command.TwoKeys: {1, 2, 1}, command.OnlyKeys: allKeys,
+	command.OneKey: oneKey, command.TwoKeys: {1, 2, 1}, command.OnlyKeys: allKeys, command.KeyPairs: {1, -1, 2},
 	command.CountedKeys: {2, 2, 1}, command.OneAndCountedKeys: oneKey,
 }
 
-func collectionCommands() []handler {
-	table := []handler{
-		{name: "cs.read", arity: -4, needs: auth.ReadOnly, keys: oneKey, inMulti: forbidden, start: (*conn).csCall},
-		{name: "cs.write", arity: -4, needs: auth.ReadWrite, keys: oneKey, inMulti: forbidden, start: (*conn).csCall},
-	}
+func keyCommands() (table []handler) {
 	for i := range command.Commands {
-		own := &command.Commands[i]
-		cmd := handler{name: own.Name, arity: own.Arity, needs: auth.ReadOnly, keys: keySpans[own.Keys], collection: own}
-		if cmd.start = func(c *conn, a args) { c.startCall(own, a) }; own.Writes {
+		row := &command.Commands[i]
+		cmd := handler{name: row.Name, arity: row.Arity, needs: auth.ReadOnly, keys: keySpans[row.Keys], onKeys: row}
+		if row.Has(command.Writes) {
 			cmd.needs = auth.ReadWrite
+		}
+		if !row.HasPlan() {
+			cmd.level = row.Level
 		}
 		table = append(table, cmd)
 	}
 	return table
 }
 
-func (c *conn) startCall(cmd *command.Command, a args) {
-	if cmd.Writes || !c.view.readOnly || !c.answerQuery(cmd, a) {
-		c.startStep(c.planCall(cmd), a)
+// startCall starts a command that hasStep.
+func (c *conn) startCall(cmd *handler, a args) {
+	quickQuery := c.view.readOnly && cmd.needs == auth.ReadOnly && !cmd.hasPlan()
+	if quickQuery && c.answerQuery(cmd.onKeys, a) {
+		return
+	}
+	if s, bad := c.stepOf(cmd, a.clone()); bad != nil {
+		c.fail(bad)
+	} else {
+		c.startStep(&s)
 	}
 }
 
 // answerQuery is the hot path of a quick read of one key, and allocates nothing. It reports whether it has answered.
 func (c *conn) answerQuery(cmd *command.Command, a args) bool {
 	call, bad := cmd.Split(a[1:])
-	if bad != nil || len(call.Keys) > 1 || len(call.Keys[0]) > shard.MaxKeyBytes || c.flow != nil || !c.server.hasCollections() {
+	if bad != nil || len(call.Keys) > 1 || len(call.Keys[0]) > shard.MaxKeyBytes || c.flow != nil {
 		return false
 	}
-	c.oneQuery[0] = call.Append(c.queryRoom[:0], c.out.dialect())
+	c.oneQuery[0] = call.Append(c.queryRoom[:0], c.out.Dialect)
 	c.request = wire.Request{
 		Verb: wire.Get, Shard: shard.Of(call.Keys[0], c.server.opts.Shards), Keys: call.Keys, Queries: c.oneQuery[:], MaxAge: c.view.maxAge,
 	}
@@ -55,48 +61,39 @@ func (c *conn) answerQuery(cmd *command.Command, a args) bool {
 	return answered
 }
 
-// hasCollections remembers a level that has been reached, since it never falls.
-func (s *Server) hasCollections() bool {
-	if !s.collections.Load() && s.level() >= shard.Level3 {
-		s.collections.Store(true)
+// stepOf takes a command that hasStep, and keeps its words.
+func (c *conn) stepOf(cmd *handler, a args) (step, *wire.Refusal) {
+	if cmd.onKeys == nil {
+		return cmd.plan(a)
 	}
-	return s.collections.Load()
-}
-
-func (c *conn) planCall(cmd *command.Command) planner {
-	return func(a args) (step, *wire.Refusal) { return c.stepOf(cmd.Split(a[1:])) }
-}
-
-func (c *conn) stepOf(call command.Call, bad *wire.Refusal) (step, *wire.Refusal) {
+	call, bad := cmd.onKeys.Split(a[1:])
 	switch {
 	case bad != nil:
 		return step{}, bad
-	case !c.server.hasCollections():
-		return step{}, wire.ErrNoCollections
-	case !call.Writes:
-		return step{keys: call.Keys, queries: []shard.Command{call.Append(nil, c.out.dialect())}, reply: replyQuery}, nil
+	case !call.HasPlan():
+		return c.commandStep(call), nil
 	}
-	op := call.Op(c.out.dialect())
+	plan, bad := call.Plan()
+	return step{keys: plan.Reads, ops: plan.Ops, planned: plan.Reply, skipsValues: plan.SkipValues, timed: plan.Timed}, bad
+}
+
+// commandStep has the engine run a call.
+func (c *conn) commandStep(call command.Call) step {
+	if call.Has(command.Reads) {
+		return step{keys: call.Keys, queries: []shard.Command{call.Append(nil, c.out.Dialect)}, reply: replyQuery}
+	}
+	op := call.Op(c.out.Dialect)
 	op.Optional = true // It fails alone, whatever shares its entry.
-	return step{ops: []shard.Op{op}, reply: replyCommand}, nil
+	return step{ops: []shard.Op{op}, reply: replyCommand}
 }
 
-func (o *output) dialect() shard.Dialect { return shard.Dialect(o.protocol) }
-
-// ready writes a reply that is already in RESP.
-func (o *output) ready(reply []byte) {
-	if o.buf = append(o.buf, reply...); len(o.buf) >= flushBytes && o.spill != nil {
-		o.spill()
-	}
-}
-
-func replyQuery(o *output, r *result) { o.ready(r.rows[0].Value) }
+func replyQuery(o *output, r *result) { o.Ready(r.rows[0].Value) }
 
 func replyCommand(o *output, r *result) {
-	if r.replies != nil && len(r.replies[0]) > 0 {
-		o.ready(r.replies[0])
+	if reply := r.replyOf(0); len(reply) > 0 {
+		o.Ready(reply)
 	} else {
-		o.integer(r.numbers[0])
+		o.Integer(r.numbers[0])
 	}
 }
 
@@ -117,11 +114,11 @@ func (s *step) addTo(req *wire.Request) {
 	req.Keys = append(req.Keys, s.keys...)
 }
 
-func (s *step) usesCollections() bool {
+func (s *step) runsCommand() bool {
 	return s.queries != nil || slices.ContainsFunc(s.ops, func(op shard.Op) bool { return op.Kind == shard.OpCommand })
 }
 
-// csCall is (CS.READ | CS.WRITE) key [options] DO command arguments. It gives a command on collections the options
+// csCall is (CS.READ | CS.WRITE) key [options] DO command arguments. It gives a command on keys the options
 // of a CS. read or write, and its position.
 func (c *conn) csCall(a args) {
 	a = a.clone()
@@ -136,28 +133,32 @@ func (c *conn) csCall(a args) {
 		return
 	}
 	call, bad := command.Parse(a[end+1:])
-	s, bad := c.stepOf(call, bad)
+	if bad != nil {
+		c.fail(bad)
+		return
+	}
+	s := c.commandStep(call)
 	reply := func(o *output, r *result) {
-		inner := output{protocol: o.protocol}
-		if s.reply(&inner, r); inner.buf[0] == '-' {
-			o.ready(inner.buf)
+		inner := o.inner()
+		if s.reply(&inner, r); inner.Buf[0] == '-' {
+			o.Ready(inner.Buf)
 			return
 		}
-		o.array(3)
-		o.ready(inner.buf)
+		o.Array(3)
+		o.Ready(inner.Buf)
 		o.place(r.shard, r.position)
 	}
 	switch {
-	case bad != nil:
-		c.fail(bad)
+	case c.server.level() < call.Level:
+		c.fail(command.ErrLevel(call.Name, call.Level))
 	case string(call.Keys[0]) != string(a[1]):
 		c.fail(invalid("the key of %s must be the first key of its command", a[0]))
-	case call.Writes != is(a[0], "cs.write"):
+	case call.Has(command.Writes) != is(a[0], "cs.write"):
 		c.fail(invalid("CS.WRITE is for the commands that write, and CS.READ for the others"))
-	case !call.Writes:
+	case call.Has(command.Reads):
 		c.startQuery(step{keys: s.keys, queries: s.queries, reply: reply}, a[2:end])
 	default:
-		p, op := batchParser{words: a[2:end]}, call.Op(c.out.dialect())
+		p, op := batchParser{words: a[2:end]}, call.Op(c.out.Dialect)
 		for p.bad == nil && len(p.words) > 0 {
 			p.option(&op, p.take(nil))
 		}
