@@ -4,6 +4,7 @@ package shard
 
 import (
 	"crypto/sha256"
+	"errors"
 	"time"
 )
 
@@ -125,6 +126,9 @@ const MaxAge = 5 * time.Second
 
 // AwayAfter is how much time a machine's clock must have lost for it to count as resumed from a snapshot (S19).
 const AwayAfter = 2 * time.Second
+
+// ErrOnDisk ends a read that may not wait for the device, and would have to.
+var ErrOnDisk = errors.New("the rows are not in memory")
 
 // Row is a key's state. Version is the position of its last write, or zero if
 // the key is absent.

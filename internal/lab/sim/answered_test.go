@@ -5,14 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/protocol/syncset"
+	"github.com/cascade-kv/cascade/internal/protocol/writes"
 )
 
 // attemptOnce sends a write to the present primary, and returns its answer.
-func (s *story) attemptOnce(t *testing.T, w *write) (result syncset.Result) {
+func (s *story) attemptOnce(t *testing.T, w *write) (result writes.Result) {
 	t.Helper()
 	answered := false
-	s.attempt(w, s.named("primary")[0], localDelay, func(r syncset.Result) { result, answered = r, true })
+	s.attempt(w, s.named("primary")[0], localDelay, func(r writes.Result) { result, answered = r, true })
 	if !s.await(time.Second, localDelay, func() bool { return answered }) || result.Refusal != nil {
 		t.Fatalf("%v has no outcome: %v", w, result.Refusal)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
+	"github.com/cascade-kv/cascade/internal/protocol/writes"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -60,7 +61,7 @@ func TestHeavyWritesWaitTheirTurnAndLetOtherShardsPass(t *testing.T) {
 	}
 	var answered []shard.ID
 	submit := func(id shard.ID, ops ...shard.Op) {
-		s.attempt(s.newWrite(id, ops...), s.named("primary")[0], localDelay, func(r syncset.Result) {
+		s.attempt(s.newWrite(id, ops...), s.named("primary")[0], localDelay, func(r writes.Result) {
 			if answered = append(answered, id); r.Refusal != nil {
 				t.Errorf("shard %d: %v", id, r.Refusal)
 			}
@@ -87,7 +88,7 @@ func TestManyShardsWithHeavyWritesLeaveALightOneItsTurn(t *testing.T) {
 	heavy, light := led[:heavyShards], led[heavyShards]
 	var answered []shard.ID
 	submit := func(id shard.ID, ops ...shard.Op) {
-		s.attempt(s.newWrite(id, ops...), s.named("primary")[0], localDelay, func(r syncset.Result) {
+		s.attempt(s.newWrite(id, ops...), s.named("primary")[0], localDelay, func(r writes.Result) {
 			if r.Refusal == nil {
 				answered = append(answered, id)
 			}

@@ -26,6 +26,7 @@ type cluster struct {
 	byID   map[shard.NodeID]*node
 
 	network network
+	reads   coldReads
 	store   store
 	truths  []*truth // Indexed by shard.
 	writes  map[shard.RequestID]*write
@@ -66,6 +67,7 @@ func newCluster(seed Seed, s shape, trace io.Writer) (*cluster, error) {
 		byID: make(map[shard.NodeID]*node), writes: make(map[shard.RequestID]*write),
 		snapshotTime: 100 * time.Millisecond,
 	}
+	c.reads.stream = seed.stream("reads")
 	c.network.cluster, c.store.cluster, c.store.stream = c, c, seed.stream("store")
 	for id := range layout.Shards() {
 		c.truths = append(c.truths, newTruth(c, shard.ID(id)))

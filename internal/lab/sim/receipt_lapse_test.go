@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/protocol/syncset"
+	"github.com/cascade-kv/cascade/internal/protocol/writes"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -19,7 +19,7 @@ func shardWithAReply(t *testing.T) (c *cluster, id shard.ID, primary shard.NodeI
 }
 
 func increment(c *cluster, id shard.ID, primary shard.NodeID) {
-	c.attempt(c.newWrite(id, shard.Op{Kind: shard.OpIncrement, Key: []byte("k"), Number: 4711}), c.byID[primary], localDelay, func(syncset.Result) {})
+	c.attempt(c.newWrite(id, shard.Op{Kind: shard.OpIncrement, Key: []byte("k"), Number: 4711}), c.byID[primary], localDelay, func(writes.Result) {})
 }
 
 // watchLastReply returns a check that a node's disk still has the reply to a shard's last write.

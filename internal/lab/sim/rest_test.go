@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
+	"github.com/cascade-kv/cascade/internal/protocol/writes"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -76,7 +77,7 @@ func restingStory(t *testing.T) (*cluster, shard.ID) {
 
 func (c *cluster) writeOnce(id shard.ID, to shard.NodeID, op shard.Op) {
 	op.Kind, op.Key = shard.OpPut, []byte("k")
-	c.attempt(c.newWrite(id, op), c.byID[to], localDelay, func(syncset.Result) {})
+	c.attempt(c.newWrite(id, op), c.byID[to], localDelay, func(writes.Result) {})
 }
 
 func (c *cluster) dropInto(to shard.NodeID, kinds ...string) {

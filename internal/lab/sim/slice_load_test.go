@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/pace"
-	"github.com/cascade-kv/cascade/internal/protocol/syncset"
+	"github.com/cascade-kv/cascade/internal/protocol/writes"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -153,16 +153,16 @@ func (f *forwarder) learn(config shard.Config) {
 
 func (f *forwarder) instant() shard.Instant { return shard.Instant(f.now) }
 
-func (f *forwarder) send(p *process, writes []*write) {
+func (f *forwarder) send(p *process, frame []*write) {
 	to, delay, answeredAt := p.node, f.delay(f.node.Region, p.node.Region), moment(0)
 	f.node.charge(framePrice, 1)
 	deliver := func() {
 		to.charge(framePrice, 1)
-		to.charge(writePrice, len(writes))
-		for _, w := range writes {
+		to.charge(writePrice, len(frame))
+		for _, w := range frame {
 			request, since := w.Write, f.now
 			request.Repeat, w.doubtful = w.doubtful > 0, w.doubtful+1
-			p.core.Write(w.shard, &request, func(r syncset.Result) {
+			p.core.Write(w.shard, &request, func(r writes.Result) {
 				if f.answered(w, to, r, since); answeredAt != f.now {
 					answeredAt = f.now
 					to.charge(framePrice, 1)
@@ -174,7 +174,7 @@ func (f *forwarder) send(p *process, writes []*write) {
 	f.after(delay, func() { p.inputFrom(&f.connection, deliver) })
 }
 
-func (f *forwarder) take(w *write, from *node, r syncset.Result) {
+func (f *forwarder) take(w *write, from *node, r writes.Result) {
 	f.learn(r.Config)
 	if refusals := &f.refusals[from.index]; r.Refusal != nil && r.Refusal.OfEveryWrite() && f.configs[w.shard].Primary().Node == from.ID {
 		refusals.Refused(w.shard, f.instant())

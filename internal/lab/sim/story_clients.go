@@ -9,6 +9,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
+	"github.com/cascade-kv/cascade/internal/protocol/writes"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -62,7 +63,7 @@ func writeCommand(op shard.Op) func(*story, []string) string {
 func (s *story) send(r *request, where []string) string {
 	to := s.named(append(where, "primary")[0])[0]
 	r.answer = "pending"
-	s.attempt(r.write, to, localDelay, func(result syncset.Result) {
+	s.attempt(r.write, to, localDelay, func(result writes.Result) {
 		refusal, outcome := result.Refusal, result.Outcome.Unpack()
 		if refusal == nil {
 			refusal = wire.Explain(outcome)

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/protocol/syncset"
+	"github.com/cascade-kv/cascade/internal/protocol/writes"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -19,7 +19,7 @@ type write struct {
 	since    moment // No attempt was sent before.
 	doubtful int    // Attempts that were sent, and not refused for certain.
 	done     bool   // The client has its outcome, or has given up.
-	result   syncset.Result
+	result   writes.Result
 
 	parts            []*write // If it is a series.
 	series, previous *write   // If it is part of one.
@@ -59,21 +59,21 @@ func (w *write) void() bool {
 
 // attempt sends a write to a node, and calls back with the answer if one comes.
 // The request takes delay to get there, and the answer as long to come back.
-func (c *cluster) attempt(w *write, to *node, delay time.Duration, answer func(syncset.Result)) {
+func (c *cluster) attempt(w *write, to *node, delay time.Duration, answer func(writes.Result)) {
 	request, p := w.Write, to.process
 	request.Repeat = w.Repeat || w.doubtful > 0
 	w.doubtful++
 	if p == nil {
 		if !to.dark {
 			w.doubtful--
-			c.after(2*delay, func() { answer(syncset.Result{Refusal: wire.Refuse(wire.Unavailable, "connection refused")}) })
+			c.after(2*delay, func() { answer(writes.Result{Refusal: wire.Refuse(wire.Unavailable, "connection refused")}) })
 		}
 		return
 	}
 	c.after(delay, func() {
 		p.input(func() {
 			since, replies := c.now, 0
-			p.core.Write(w.shard, &request, func(r syncset.Result) {
+			p.core.Write(w.shard, &request, func(r writes.Result) {
 				if replies++; replies > 1 {
 					c.failf("%s answered one attempt at %v twice", to.ID, w)
 				}
@@ -89,13 +89,13 @@ func (c *cluster) attempt(w *write, to *node, delay time.Duration, answer func(s
 	})
 }
 
-func (c *cluster) answered(w *write, by *node, r syncset.Result, since moment) {
+func (c *cluster) answered(w *write, by *node, r writes.Result, since moment) {
 	if r.Refusal != nil {
 		c.logf("%s refuses %v: %v", by.ID, w, r.Refusal)
 		return
 	}
 	for i, part := range w.parts {
-		c.answered(part, by, syncset.Result{Position: r.Parts[i].Position, Outcome: r.Parts[i].Outcome}, since)
+		c.answered(part, by, writes.Result{Position: r.Parts[i].Position, Outcome: r.Parts[i].Outcome}, since)
 	}
 	if len(w.parts) > 0 {
 		return

@@ -65,12 +65,12 @@ func (t *Term) remember(what deleted, position shard.Position) {
 	d.newer.at[what], d.newer.last[t] = position, position
 }
 
-// DeletedFrom reports whether a key or its tag was deleted at a position or later.
-// Where that is no longer known, it reports true.
-func (t *Term) DeletedFrom(key []byte, from shard.Position) bool {
+// LastDeletion returns a position after which neither a key nor its tag has been deleted.
+// Where the true one is no longer known, it is later.
+func (t *Term) LastDeletion(key []byte) shard.Position {
 	last := t.unknown
 	for _, what := range [...]deleted{{t, shard.Delete, xxh3.Hash(key)}, {t, shard.DeleteTag, xxh3.Hash(shard.Tag(key))}} {
 		last = max(last, t.all.newer.at[what], t.all.older.at[what])
 	}
-	return last >= from
+	return last
 }

@@ -14,7 +14,7 @@ func TestDeletionsAreExactUntilTheyAreForgotten(t *testing.T) {
 	term.Note([]shard.Effect{{Kind: shard.DeleteTag, Key: []byte("t")}}, 14)
 	expect := func(key string, from shard.Position, want bool) {
 		t.Helper()
-		if got := term.DeletedFrom([]byte(key), from); got != want {
+		if got := term.LastDeletion([]byte(key)) >= from; got != want {
 			t.Errorf("%s deleted from %d: %t", key, from, got)
 		}
 	}
@@ -55,7 +55,7 @@ func TestATermSeesOnlyItsOwnDeletions(t *testing.T) {
 			}
 			for i, term := range begun {
 				for name := range names {
-					if key := fmt.Appendf(nil, keyOf, fmt.Sprintf(form, name)); !term.DeletedFrom(key, shard.Position(i+1)) || term.DeletedFrom(key, shard.Position(i+2)) {
+					if key := fmt.Appendf(nil, keyOf, fmt.Sprintf(form, name)); term.LastDeletion(key) != shard.Position(i+1) {
 						t.Fatalf("term %d has another's deletion of %s", i, key)
 					}
 				}

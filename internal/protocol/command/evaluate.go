@@ -122,10 +122,11 @@ func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now
 	return append(e.effects, e.messages...), shard.Outcome{Results: results, Replies: replies}
 }
 
-// VisitedBytes returns the members that the last write visited, as their share of shard.MaxLookupBytes.
-func (s *Scratch) VisitedBytes() int {
-	return s.runner.Spent() * BytesPerVisit
-}
+// Spent returns the visits of the present write, or of the last.
+func (s *Scratch) Spent() int { return s.runner.Spent() }
+
+// Stop is for a Log that will have the present write's results thrown away. Its commands then end soon.
+func (s *Scratch) Stop() { s.runner.Stop() }
 
 // LooksUp reports whether evaluating an op needs its key's row.
 func LooksUp(op *shard.Op) bool {

@@ -17,6 +17,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
 	"github.com/cascade-kv/cascade/internal/protocol/tree"
+	"github.com/cascade-kv/cascade/internal/protocol/writes"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -35,7 +36,7 @@ type Options struct {
 	Disposal Disposal
 	Stored   []shard.ID // The shards that the disk holds, whatever the layout says.
 
-	ReceiptBytes int // See syncset.DefaultReceiptBytes.
+	ReceiptBytes int // See writes.DefaultReceiptBytes.
 	SmallCohort  int // See syncset.DefaultSmallCohort.
 
 	// Answered, if set, is called when a step has replied to the writes that it settles,
@@ -114,7 +115,7 @@ func New(o Options, now shard.Instant, wall shard.WallTime) *Core {
 	host.Layout, host.Peers = o.Layout, peer.NewTable(&host.Local, o.World.Network)
 	host.SmallCohort = cmp.Or(o.SmallCohort, syncset.DefaultSmallCohort)
 	c := &Core{
-		host: host, sets: syncset.NewNode(host, cmp.Or(o.ReceiptBytes, syncset.DefaultReceiptBytes)),
+		host: host, sets: syncset.NewNode(host, cmp.Or(o.ReceiptBytes, writes.DefaultReceiptBytes)),
 		trees: tree.NewNode(host, o.Release),
 		byID:  make([]*unit, o.Layout.Shards()), boot: o.Self.Boot, disposal: o.Disposal,
 		answered: o.Answered, adopted: o.Adopted, seats: map[shard.ID]shard.Seats{},
@@ -338,12 +339,12 @@ func (c *Core) Fetched(id shard.ID, installed bool) {
 
 // Write takes one attempt at a write that has passed wire.Request.Check. The
 // reply comes in this step or a later one.
-func (c *Core) Write(id shard.ID, w *shard.Write, reply syncset.Reply) {
+func (c *Core) Write(id shard.ID, w *shard.Write, reply writes.Reply) {
 	if u := c.woken(id); u != nil {
 		u.set.Write(w, reply)
 		return
 	}
-	reply(syncset.Result{Refusal: wire.Refuse(wire.Unavailable, "%s does not hold shard %d", c.host.Self.Node, id)})
+	reply(writes.Result{Refusal: wire.Refuse(wire.Unavailable, "%s does not hold shard %d", c.host.Self.Node, id)})
 }
 
 // Want reports that a read waits for a proof from at or later.

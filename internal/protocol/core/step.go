@@ -33,6 +33,7 @@ func (c *Core) End() (shard.Instant, error) {
 	}
 	c.noticeNewBoot()
 	c.noticeStop()
+	c.sets.Writes.TakeWork()
 	for _, changed := range host.Changed {
 		c.byID[changed.ID].set.Answer()
 	}

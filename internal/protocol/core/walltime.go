@@ -36,7 +36,7 @@ func (c *Core) onTime(from *peer.Peer, m *wire.TimeOfDay) {
 	if !tied && host.Clocks.Tie.Tied() {
 		c.askVotersAgain(from)
 	}
-	c.sets.ReviewHeld()
+	c.sets.Writes.ReviewHeld()
 }
 
 // askVotersAgain pings some of the hosts whose last answers are against a clock that has just got ahead. A new one ends the tie.

@@ -59,6 +59,7 @@ type World struct {
 	Witness   Witness
 	Snapshots Snapshots
 	Jobs      Jobs
+	Workers   Workers
 	Observer  Observer
 }
 

@@ -50,6 +50,15 @@ type Log interface {
 	Sync()
 }
 
+// Rows reads a state, also while it is being applied to. Each call sees a position at or after
+// that of the last, and a walk may see several. The bytes that it gives stay valid.
+type Rows interface {
+	Lookup(id shard.ID, key []byte) (shard.Row, error)
+	// Element and WalkElements are Lookup for the elements of a large collection.
+	Element(id shard.ID, key, name []byte) (value []byte, found bool, _ error)
+	WalkElements(id shard.ID, key []byte, w shard.Walk, visit func(name, value []byte) bool) error
+}
+
 // State holds the rows of the node's shards. With them, atomically, it holds
 // each shard's applied point, log time and recent receipts.
 type State interface {
@@ -60,12 +69,10 @@ type State interface {
 	Apply(id shard.ID, entries []shard.Entry) error
 	// WarmWrites is a hint that entries which change these keys are applied next.
 	WarmWrites(keys []shard.Key)
-	// Lookup returns a key's row at Applied. The row stays valid. It may wait for the disk,
-	// unless the owner has fetched the rows of a write before its step.
-	Lookup(id shard.ID, key []byte) (shard.Row, error)
-	// Element and WalkElements are Lookup for the elements of a large collection.
-	Element(id shard.ID, key, name []byte) (value []byte, found bool, _ error)
-	WalkElements(id shard.ID, key []byte, w shard.Walk, visit func(name, value []byte) bool) error
+	// Rows may wait for the disk.
+	Rows
+	// InMemory returns Rows that never do, and fail with shard.ErrOnDisk instead.
+	InMemory() Rows
 	// ReceiptsAfter visits one page of the receipts after last, oldest first, and
 	// reports whether more may follow. The pages hold those of the applied entries that
 	// have a request id and are within shard.RequestMemory of the last entry's time.

@@ -111,7 +111,7 @@ func (s *Set) goOn() {
 	if s.Leads() {
 		s.primary.commit()
 		s.primary.prove()
-		s.primary.reviewHeld()
+		s.primary.writes.ReviewHeld()
 	}
 	s.Review()
 	s.swapIfWitnessed()

@@ -25,7 +25,7 @@ func (p *primary) remembersEpoch() bool {
 // markDrop logs an entry in the epoch that dropped a member, if earlier ones wait for that.
 func (p *primary) markDrop() {
 	if last := p.copy.Last().Position; p.shownUpTo(last) < last && last > p.copy.Committed().Position && !p.inDoubt() {
-		p.append(shard.Draft{})
+		p.writes.Append(shard.Draft{})
 	}
 }
 

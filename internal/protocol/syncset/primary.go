@@ -8,6 +8,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/protocol/writes"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -29,7 +30,7 @@ type primary struct {
 	renewal   renewal
 	watermark watermark
 
-	writes
+	writes *writes.Term
 	roster
 }
 
@@ -94,8 +95,8 @@ func (s *Set) takeOver() {
 	c := s.copy
 	if !c.InGeneration() {
 		c.Rebase()
-		s.forgetReceipts() // The promoted tail's requests count too (W2).
-		s.scouting = nil   // The operator may have named other members.
+		s.index.Forget() // The promoted tail's requests count too (W2).
+		s.scouting = nil // The operator may have named other members.
 	}
 	s.wantIndex()
 	if s.host.Err != nil {
@@ -109,7 +110,7 @@ func (s *Set) takeOver() {
 	p.inheritedStall, p.inheritedLoss = s.cause == noProgress, s.cause == primarySlow
 	p.inheritedWrite = s.holdsOpenWrite()
 	p.excuseStall()
-	p.inherit()
+	p.writes = s.index.Lead(p)
 	p.reconfigure()
 	if o := p.find(s.term.predecessor); o != nil && s.cause == string(primarySilent) {
 		o.fault, o.faultAt = silent, s.host.Now
@@ -121,7 +122,7 @@ func (s *Set) takeOver() {
 		p.resume(s.scouting.search)
 		s.scouting = nil
 	}
-	p.start = p.append(shard.Draft{}).Point
+	p.start = p.writes.Append(shard.Draft{}).Point
 	if p.start.Epoch > 1 {
 		c.Note(replica.TookOver, "", s.cause)
 		s.host.Witness.Watermark(c.ID, shard.Point{})
@@ -131,7 +132,7 @@ func (s *Set) takeOver() {
 }
 
 func (s *Set) stepDown(successor shard.NodeID) {
-	s.primary.abandon()
+	s.primary.writes.End()
 	s.primary, s.vouchedAt = nil, s.host.Now
 	s.copy.Note(replica.SteppedDown, successor, "")
 }
@@ -382,7 +383,7 @@ func (p *primary) problem() string {
 	if !p.started() || p.blocked() || p.copy.Committed().Position < p.droppedAt {
 		return "it waits for its members to acknowledge"
 	}
-	if p.receipts == nil {
+	if !p.index.Ready() {
 		return "it is reading the ids of its recent writes"
 	}
 	return ""

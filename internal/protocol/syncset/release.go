@@ -24,7 +24,7 @@ func (s *Set) Close() {
 	s.follow(leader{})
 	s.testimonies.keeping, s.closed = keeping{}, true
 	s.leaveCohort()
-	s.forgetReceipts()
+	s.index.Forget()
 	g := &s.node.gathering
 	g.sets = slices.DeleteFunc(g.sets, func(other *Set) bool { return other == s })
 	s.node.notices.sets = slices.DeleteFunc(s.node.notices.sets, func(other *Set) bool { return other == s })

@@ -56,7 +56,7 @@ func (p *primary) lockedAgainst(w *shard.Write) bool {
 		if r.lock == nil {
 			r.lock = shard.RestoreLock(p.copy.ID, p.host.Layout.Shards())
 		}
-		r.open = !p.Row(r.lock).Locks(p.copy.Config().Generation)
+		r.open = !p.writes.Row(r.lock).Locks(p.copy.Config().Generation)
 	}
 	return !r.open
 }

@@ -62,13 +62,13 @@ func (p *primary) content() bool {
 // MayRest reports that a sentry can stand for this Set, which has nothing in flight. Nothing looks at a
 // resting primary when a shared round ends, so it may rest only while such a round speaks for it.
 func (s *Set) MayRest(sentry *Set) bool {
-	return s.cohort == sentry.cohort && len(s.disk.waiting) == 0 && !s.lacksIndex() &&
+	return s.cohort == sentry.cohort && len(s.disk.waiting) == 0 && !s.index.Lacking() &&
 		(s.primary == nil || s.primary.idle() && s.SharesRounds(sentry)) && s.Calm()
 }
 
 func (p *primary) idle() bool {
 	last := p.copy.Last().Position
-	return p.noticed == last && len(p.waiters)+len(p.held) == 0 && !p.owesLapse() &&
+	return p.noticed == last && p.writes.Idle() &&
 		!slices.ContainsFunc(p.others, func(o *other) bool { return o.told < last }) && !p.expiresSoon(p.host.State.NextExpiry(p.copy.ID))
 }
 
@@ -78,11 +78,10 @@ func (s *Set) expiresSoon(at shard.WallTime) bool {
 
 // chores is what a resting Set still needs now and then.
 type chores struct {
-	resting      bool
-	justWoken    bool // It has had no tick since.
-	listed       bool // In Node.choresLeft.
-	receiptBytes int
-	expiry       shard.WallTime
+	resting   bool
+	justWoken bool // It has had no tick since.
+	listed    bool // In Node.choresLeft.
+	expiry    shard.WallTime
 }
 
 // Rest follows MayRest.
@@ -98,20 +97,13 @@ func (s *Set) Rest() {
 
 // doChores reports whether any are left.
 func (s *Set) doChores() bool {
-	if s.receipts != nil {
-		s.countRestingReceipts(s.receipts.age(s.host.Awake()))
-	}
+	indexed := s.index.Rest()
 	p := s.primary
 	unwitnessed := p != nil && p.watermark.witnessed < s.copy.Committed().Position
 	if unwitnessed {
 		p.tickWatermark()
 	}
-	return unwitnessed || s.chores.receiptBytes > 0 || s.chores.expiry != 0 || p != nil && s.receipts != nil && len(s.receipts.lapses) > 0
-}
-
-func (s *Set) countRestingReceipts(bytes int) {
-	s.node.receipts.resting += bytes - s.chores.receiptBytes
-	s.chores.receiptBytes = bytes
+	return unwitnessed || indexed || s.chores.expiry != 0
 }
 
 // DoChores comes after the node's Tick, and before any Set's Rest. It calls wake for each shard whose keys or receipts are about to expire.
@@ -120,7 +112,7 @@ func (n *Node) DoChores(wake func(shard.ID)) {
 		return
 	}
 	n.choresLeft = slices.DeleteFunc(n.choresLeft, func(s *Set) bool {
-		if s.chores.resting && (s.expiresSoon(s.chores.expiry) || s.primary.owesLapse()) {
+		if s.chores.resting && (s.expiresSoon(s.chores.expiry) || s.index.OwesLapse()) {
 			wake(s.copy.ID)
 		}
 		s.chores.listed = s.chores.resting && s.doChores()
@@ -130,8 +122,7 @@ func (n *Node) DoChores(wake func(shard.ID)) {
 
 // Wake comes after the copy's. The Set takes on what its sentry has seen of the other members meanwhile.
 func (s *Set) Wake(sentry *Set) {
-	s.node.receipts.counting += s.chores.receiptBytes
-	s.countRestingReceipts(0)
+	s.index.Wake()
 	if s.chores.resting, s.chores.justWoken = false, true; !s.copy.IsMember() {
 		return
 	}

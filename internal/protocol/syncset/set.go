@@ -1,4 +1,4 @@
-// Package syncset is the protocol of a shard's sync set: rules S1 to S19, W1, W2
+// Package syncset is the protocol of a shard's sync set: rules S1 to S19
 // and F1 of docs/architecture.md. It is pure: no I/O, clock or goroutine.
 //
 // Invariant: every member of the current config whose disk is intact holds every
@@ -10,6 +10,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/protocol/writes"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -39,10 +40,9 @@ type Set struct {
 	legacy    legacy
 	deafness  selfDoubt
 	disk      disk
-	gathered  bool      // Its node lists it as waiting for the next batch.
-	unnoticed bool      // And as waiting to tell of a commit.
-	receipts  *receipts // Set from soon after it becomes a member (W2).
-	loading   *loading  // Set until then.
+	gathered  bool // Its node lists it as waiting for the next batch.
+	unnoticed bool // And as waiting to tell of a commit.
+	index     writes.Index
 
 	enlistment enlistment // As a secondary (S7).
 	regions    comparison
@@ -66,6 +66,7 @@ type Set struct {
 // New returns the sync-set side of a copy. provenBy is that of its shard.Seats.
 func (n *Node) New(c *replica.Copy, provenBy shard.BootID) *Set {
 	s := &Set{node: n, host: n.host, copy: c, provenBy: provenBy, openedAt: n.host.Now, vouchedAt: n.host.Now, turn: turn{wholeAt: n.host.Now}}
+	s.index = n.Writes.NewIndex(c, s.needsIndex)
 	s.loadIntent()
 	s.joinCohort()
 	return s
@@ -104,7 +105,7 @@ func (s *Set) Reconfigure() {
 		s.stepDown(config.Primary().Node)
 	}
 	if _, listed := config.Listed(s.host.Self.Node); !listed {
-		s.forgetReceipts()
+		s.index.Forget()
 	} else if !s.copy.IsMember() {
 		s.recovery = &recovery{reports: make(map[shard.NodeID]report)}
 	}
@@ -125,14 +126,12 @@ func (s *Set) Tick() {
 		s.compare()
 		s.keepReserves()
 	}
-	if s.receipts != nil {
-		s.countReceipts()
-	}
+	s.index.Tick()
 	if s.primary != nil && !s.outdated() {
 		s.primary.tick()
 	}
 	if s.primary != nil {
-		s.primary.expireWaiters()
+		s.primary.writes.Tick()
 		s.primary.tickWatermark()
 	}
 	if s.reviewDue() {
@@ -268,22 +267,13 @@ func (s *Set) Answer() {
 
 // Applied takes the entries just applied.
 func (s *Set) Applied(entries []shard.Entry) {
-	if s.receipts != nil {
-		for _, e := range entries {
-			s.keepReceipt(e.Receipt())
-		}
-	}
-	if s.primary != nil {
-		for _, e := range entries {
-			delete(s.primary.uncommitted, e.Receipt().Request)
-		}
-		s.primary.answer()
-	}
+	s.index.Applied(entries)
+	s.Answer()
 }
 
 // Reinstalled follows the install of a snapshot, which brings its own receipts.
 func (s *Set) Reinstalled() {
-	s.forgetReceipts()
+	s.index.Forget()
 	s.Reconfigure()
 }
 

@@ -41,9 +41,9 @@ func TestLargeWritesKeepToABackloggedSecondarysQuota(t *testing.T) {
 
 func TestTheThrottleCountsWhatAWriteLogs(t *testing.T) {
 	host, key := new(replica.Host), []byte("k")
-	p := &primary{Set: &Set{node: NewNode(host, DefaultReceiptBytes), host: host, copy: new(replica.Copy)}}
+	p := &primary{Set: &Set{node: NewNode(host, 0), host: host, copy: new(replica.Copy)}}
 	p.node.throttle.pinch(host.Now)
-	p.chargeWork(&shard.Write{Ops: []shard.Op{{Kind: shard.OpExpire, Key: key}}}, []shard.Effect{{Kind: shard.Put, Key: key, Value: make([]byte, minQuota)}}, 0)
+	p.Logged(&shard.Write{Ops: []shard.Op{{Kind: shard.OpExpire, Key: key}}}, []shard.Effect{{Kind: shard.Put, Key: key, Value: make([]byte, minQuota)}}, 0)
 	if p.node.throttle.admit(0, 1, host.Now) {
 		t.Error("a new expiry logged its value for free")
 	}

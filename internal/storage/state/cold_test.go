@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -89,43 +91,28 @@ func TestExpiredNeverWaitsForTheDevice(t *testing.T) {
 	})
 }
 
-func fetched(h *Hold) *Hold {
-	if done := make(chan struct{}); !h.FetchCached() {
-		h.FetchRest(func() { close(done) })
-		<-done
-	}
-	return h
-}
-
-func TestAHeldRowStaysCurrentWithoutTheDevice(t *testing.T) {
+func TestRowsInMemoryNeverWaitForTheDevice(t *testing.T) {
 	var d watchedDevice
 	s, key := openSpacious(t, d.fs()), []byte("{t}k")
-	large := shard.Effect{Kind: shard.Put, Key: key, Value: uncached}
-	write(t, s, 0, large)
+	element := shard.Effect{Kind: shard.PutElement, Key: shard.AppendElementKey(nil, key, []byte("name")), Value: uncached}
+	write(t, s, 0, element, shard.Effect{Kind: shard.Put, Type: shard.TypeHash | shard.Large, Key: key, Value: uncached})
 	check(t, s.Flush())
-	if s.InMemory(0, key, new(Arena)) {
-		t.Fatal("the row is in memory already")
+	read := func(rows replica.Rows) []error {
+		_, ofRow := rows.Lookup(0, key)
+		_, _, ofElement := rows.Element(0, key, []byte("name"))
+		return []error{ofRow, ofElement, rows.WalkElements(0, key, shard.Walk{}, func(_, _ []byte) bool { return true })}
 	}
-	first, second := fetched(s.Hold(0, [][]byte{key})), fetched(s.Hold(0, [][]byte{key}))
-	first.Release()
-	expect := func(version shard.Position) {
-		t.Helper()
-		check(t, s.Flush())
-		if _, _, err := s.Get(0, [][]byte{key}, nil, &Arena{MemoryOnly: true}); err != nil {
-			t.Fatal(err)
+	d.without(t, func() {
+		s.Preload(0, [][]byte{key}, new(Arena))
+		for i, err := range read(s.InMemory()) {
+			if !errors.Is(err, ErrOnDisk) {
+				t.Errorf("read %d ended with %v", i, err)
+			}
 		}
-		if row, err := s.Lookup(0, key); err != nil || row.Version != version {
-			t.Fatalf("got version %d and %v, want %d", row.Version, err, version)
-		}
-	}
-	expect(1)
-	write(t, s, 0, large)
-	expect(2)
-	write(t, s, 0, shard.Effect{Kind: shard.DeleteTag, Key: []byte("t")})
-	expect(0)
-	if second.Release(); len(s.shard(0).held) > 0 || s.heldBytes.Load() != 0 {
-		t.Errorf("%d bytes are still held", s.heldBytes.Load())
-	}
+	})
+	fetched := make(chan []error)
+	s.Fetch(0, [][]byte{key, key}, func() { fetched <- read(s) })
+	check(t, errors.Join(<-fetched...))
 }
 
 // rewrite writes each of some rows once more, in a scattered order and over many flushes.

@@ -114,7 +114,7 @@ func (m *machine) trims(t *rapid.T, id shard.ID, key string) {
 
 // checkElements changes the collection during the first attempts at the read, so that the later ones need a pin.
 func (m *machine) checkElements(t *rapid.T, id shard.ID, key string, w shard.Walk, limit, disturbed int) {
-	view := View{Fetches: true}
+	var view View
 	var then version
 	var got, want []string
 	heads, position, err := m.store.Read(id, [][]byte{[]byte(key)}, nil, &Arena{}, &view, func() {

@@ -68,17 +68,6 @@ func askForRest(files *reading, id shard.ID, rows []shard.Row, arena *Arena) {
 	}
 }
 
-// Lookup returns a key's row at Applied. The row stays valid.
-func (s *Store) Lookup(id shard.ID, key []byte) (shard.Row, error) {
-	var arena Arena
-	var one [1]shard.Row
-	rows, _, err := s.Get(id, [][]byte{key}, one[:0], &arena)
-	if err != nil {
-		return shard.Row{}, err
-	}
-	return rows[0], nil
-}
-
 // valueBudget is how many more bytes of values an answer may hold.
 type valueBudget int
 
@@ -107,17 +96,8 @@ func (s *Store) fromMemory(sh *shardState, row *shard.Row, arena *Arena) {
 		found.Key = row.Key
 		*row = arena.keepValue(found)
 	} else if !sh.erasing || !s.fromCache(k, row, arena) {
-		sh.fromHeld(row, arena)
+		*row = shard.Row{Key: row.Key, Version: onDisk}
 	}
-}
-
-func (sh *shardState) fromHeld(row *shard.Row, arena *Arena) {
-	found := shard.Row{Version: onDisk}
-	if held := sh.held[string(row.Key)]; held != nil && held.known {
-		found = arena.keepValue(held.row)
-	}
-	found.Key = row.Key
-	*row = found
 }
 
 func (s *Store) fromCache(k cacheKey, row *shard.Row, arena *Arena) bool {

@@ -163,7 +163,7 @@ func (s *Store) replace(sh *shardState, p progress) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	s.flusher.unflushed.Add(-sh.active.size())
-	sh.active, sh.pinned, sh.held, sh.scouted, sh.expiryFloor = nil, nil, nil, nil, expiryKey{}
+	sh.active, sh.pinned, sh.scouted, sh.expiryFloor = nil, nil, nil, expiryKey{}
 	sh.rows, sh.pages, sh.erasing, sh.view = s.newSpace(), s.newPageSpaces(), false, sh.view+1
 	sh.advance(p)
 	sh.durable.Store(uint64(p.point.Position))

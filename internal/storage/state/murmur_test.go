@@ -89,7 +89,7 @@ func TestPagesThatAreReadOnceLeaveAFullCacheItsRows(t *testing.T) {
 	for user := range users / 2 {
 		scan(user, inboxRows)
 	}
-	if !s.InMemory(0, []byte("row"), new(Arena)) {
+	if !s.fromCache(s.cacheKey(s.shard(0).rows, []byte("row")), new(shard.Row), new(Arena)) {
 		t.Error("the pages have pushed the row out")
 	}
 	// A flush brings an empty page up to date like any other.

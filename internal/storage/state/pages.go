@@ -21,11 +21,11 @@ const (
 	placeSpread = 0x9e3779b97f4a7c15
 )
 
-// pageSpaces names a shard's cached pages, its cached answers, and its fetched elements.
-type pageSpaces struct{ rows, elements, answers, fetched cacheSpace }
+// pageSpaces names a shard's cached pages and answers.
+type pageSpaces struct{ rows, elements, answers cacheSpace }
 
 func (s *Store) newPageSpaces() pageSpaces {
-	return pageSpaces{s.newSpace(), s.newSpace(), s.newSpace(), s.newSpace()}
+	return pageSpaces{s.newSpace(), s.newSpace(), s.newSpace()}
 }
 
 func (p pageSpaces) of(s section) cacheSpace {

@@ -3,11 +3,9 @@ package state
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"hash/maphash"
 	"slices"
-	"sync"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -19,13 +17,10 @@ import (
 // View is some keys, and the elements of those that are large collections, at one position. It
 // implements command.Source. The zero value is ready for Store.Read, and can be used again.
 type View struct {
-	// Fetches leaves the single elements that come from the disk in the cache until the next flush, for Store.Element.
-	Fetches bool
-
 	store    *Store
 	sh       *shardState
 	arena    *Arena
-	heads    []shard.Row // Nil if the caller itself keeps the shard from changing.
+	heads    []shard.Row // Nil if the caller itself keeps the collections from changing.
 	position shard.Position
 	newest   cacheSpace // When the view began.
 	pin      *pin
@@ -60,31 +55,6 @@ func (s *Store) Read(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena,
 		return rows[:first], 0, v.err
 	}
 	return rows, v.position, nil
-}
-
-// appliersViews never reset their arenas, so the bytes that they have given stay valid.
-var appliersViews = sync.Pool{New: func() any { return &View{arena: new(Arena)} }}
-
-func (s *Store) appliersView(id shard.ID) *View {
-	v := appliersViews.Get().(*View)
-	v.store, v.sh, v.err = s, s.shard(id), nil
-	return v
-}
-
-// Element returns an element at Applied, for the caller of Apply. Its bytes stay valid.
-func (s *Store) Element(id shard.ID, key, name []byte) (value []byte, found bool, _ error) {
-	v := s.appliersView(id)
-	defer appliersViews.Put(v)
-	value, found = v.Element(key, name)
-	return value, found, v.err
-}
-
-// WalkElements is to View.Walk what Element is to View.Element.
-func (s *Store) WalkElements(id shard.ID, key []byte, w shard.Walk, visit func(name, value []byte) bool) error {
-	v := s.appliersView(id)
-	defer appliersViews.Put(v)
-	v.Walk(key, w, visit)
-	return v.err
 }
 
 // Row returns the row of one of the view's keys. They are mostly asked for in order.
@@ -141,7 +111,7 @@ func (v *View) Element(key, name []byte) (value []byte, found bool) {
 		row, decided = frozen.lookup(v.key, hash)
 	}
 	if v.confirm(key); v.err == nil && !decided {
-		row = v.storedElement(set, hash)
+		row = v.storedElement(set)
 	} else {
 		row.Value = v.Keep(row.Value)
 		sh.mu.RUnlock()
@@ -150,28 +120,16 @@ func (v *View) Element(key, name []byte) (value []byte, found bool) {
 }
 
 // storedElement returns what the disk has under v.key. The caller holds sh.mu, which it releases.
-func (v *View) storedElement(set *fileSet, hash uint64) (row shard.Row) {
-	s, sh, length := v.store, v.sh, len(v.key)
-	v.key = binary.BigEndian.AppendUint64(v.key, uint64(sh.view))
-	k := cacheKey{sh.pages.fetched, v.key, hash}
-	if v.heads == nil {
-		if stored, ok := s.cache.get(k, v.arena); ok {
-			sh.mu.RUnlock()
-			v.err = fillRow(&row, stored)
-			return row
-		}
-	}
-	cacheable := v.Fetches && (v.pin == nil || v.pin.disk == sh.view)
+func (v *View) storedElement(set *fileSet) (row shard.Row) {
+	s, sh := v.store, v.sh
 	files, err := s.disk.read(set, search{mayWait: !v.arena.MemoryOnly})
 	if sh.mu.RUnlock(); err != nil {
 		v.err = err
 		return row
 	}
-	v.arena.scratch = elementSection.appendKey(v.arena.scratch[:0], sh.id, v.key[:length])
+	v.arena.scratch = elementSection.appendKey(v.arena.scratch[:0], sh.id, v.key)
 	stored, err := files.storedRow(v.arena.scratch)
-	if err = cmp.Or(err, fillRow(&row, stored)); err == nil && cacheable {
-		s.cache.put(k, nil, stored, 0)
-	}
+	err = cmp.Or(err, fillRow(&row, stored))
 	row.Value = v.Keep(row.Value)
 	v.err = cmp.Or(files.finish(err), v.err)
 	return row

@@ -1,8 +1,6 @@
-package syncset
+package writes
 
 import (
-	"time"
-
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -27,19 +25,17 @@ func (l *lapses) pass(now shard.LogTime) {
 	}
 }
 
-// logTime is the time that an entry would get now.
-func (p *primary) logTime() shard.LogTime {
-	return p.timeBase + shard.LogTime(p.host.Awake().Sub(p.timeBaseAt)/time.Millisecond)
-}
-
-// owesLapse reports that an entry would now end some receipts that hold data.
-func (p *primary) owesLapse() bool {
-	return p != nil && p.receipts != nil && len(p.receipts.lapses) > 0 && p.logTime() > p.receipts.lapses[0]
+// OwesLapse reports that the copy leads, and that an entry would now end some receipts that hold data.
+func (x *Index) OwesLapse() bool {
+	if x.term == nil || x.receipts == nil {
+		return false
+	}
+	return len(x.receipts.lapses) > 0 && x.term.logTime() > x.receipts.lapses[0]
 }
 
 // lapseReceipts waits for the entries in flight, of which one may be its own.
-func (p *primary) lapseReceipts() {
-	if p.owesLapse() && p.copy.Applied() == p.copy.Last().Position {
-		p.append(shard.Draft{})
+func (t *Term) lapseReceipts() {
+	if t.index.OwesLapse() && t.copy.Applied() == t.copy.Last().Position {
+		t.Append(shard.Draft{})
 	}
 }

@@ -1,4 +1,4 @@
-package syncset
+package writes
 
 import (
 	"testing"

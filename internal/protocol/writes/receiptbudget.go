@@ -1,9 +1,16 @@
-package syncset
+package writes
 
-import "github.com/cascade-kv/cascade/internal/shard"
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
 
 // DefaultReceiptBytes is the default bound on a node's memory of request ids.
 const DefaultReceiptBytes = 192 << 20
+
+// receiptLife is the longest that a receipt takes memory.
+const receiptLife = time.Duration(shard.RequestMemory+2*bucketSpan) * time.Millisecond
 
 // receiptBudget bounds the memory of request ids and their replies, which only their senders can release early (W2).
 // Half of it is free. Past that, writes come no faster than would fill the other half in a receipt's life.
@@ -57,25 +64,43 @@ func (b *receiptBudget) spent(id shard.ID, ticks int) bool {
 	return b.debt > ticks*b.allowance() && b.owed[id] > ticks*b.share()
 }
 
-// reserveReceipt counts a write's outcome when it is logged. Many megabytes may be on their way before the first is applied.
-func (p *primary) reserveReceipt(outcome shard.PackedOutcome) {
-	p.reservedBytes += len(outcome)
-	p.node.receipts.add(p.copy.ID, len(outcome), true)
+// reserve counts a write's outcome when it is logged. Many megabytes may be on their way before the first is applied.
+func (x *Index) reserve(outcome shard.PackedOutcome) {
+	x.reservedBytes += len(outcome)
+	x.node.receipts.add(x.copy.ID, len(outcome), true)
 }
 
-// keepReceipt indexes an applied write, and counts what was not reserved for it.
-func (s *Set) keepReceipt(receipt shard.Receipt) {
-	bytes := s.receipts.add(receipt, s.host.Awake())
-	if p := s.primary; p != nil {
-		reserved := min(p.reservedBytes, len(receipt.Outcome))
-		p.reservedBytes, bytes = p.reservedBytes-reserved, bytes-reserved
-	}
-	s.node.receipts.add(s.copy.ID, bytes, s.primary != nil)
+// keep indexes an applied write, and counts what was not reserved for it.
+func (x *Index) keep(receipt shard.Receipt) {
+	bytes := x.receipts.add(receipt, x.host.Awake())
+	reserved := min(x.reservedBytes, len(receipt.Outcome))
+	x.reservedBytes -= reserved
+	x.node.receipts.add(x.copy.ID, bytes-reserved, x.term != nil)
 }
 
-// countReceipts comes once in each tick.
-func (s *Set) countReceipts() {
-	if s.node.receipts.counting += s.receipts.age(s.host.Awake()); s.primary != nil {
-		s.node.receipts.counting += s.primary.reservedBytes
+// Tick ages the index, and counts its memory.
+func (x *Index) Tick() {
+	if x.receipts != nil {
+		x.node.receipts.counting += x.receipts.age(x.host.Awake()) + x.reservedBytes
 	}
+}
+
+// Rest takes the place of Tick for a copy that rests, and may come seldom. It reports whether it must be called again.
+func (x *Index) Rest() (again bool) {
+	if x.receipts == nil {
+		return x.restingBytes > 0
+	}
+	x.countResting(x.receipts.age(x.host.Awake()))
+	return x.restingBytes > 0 || x.term != nil && len(x.receipts.lapses) > 0
+}
+
+// Wake ends a rest.
+func (x *Index) Wake() {
+	x.node.receipts.counting += x.restingBytes
+	x.countResting(0)
+}
+
+func (x *Index) countResting(bytes int) {
+	x.node.receipts.resting += bytes - x.restingBytes
+	x.restingBytes = bytes
 }

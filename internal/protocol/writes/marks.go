@@ -1,4 +1,4 @@
-package syncset
+package writes
 
 import (
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -31,16 +31,16 @@ func (r *receipts) noteMark(m shard.Mark) {
 }
 
 // findMarks answers a shard.Inquiry as of the end of the log.
-func (p *primary) findMarks(asked []shard.Mark) (found []shard.Mark) {
+func (t *Term) findMarks(asked []shard.Mark) (found []shard.Mark) {
 	subjects := map[shard.Subject]bool{}
 	for _, m := range asked {
 		if subjects[m.Subject] = true; m.Kind != shard.WatchBegun {
-			if p.receipts.find(m.ID()).Position != 0 {
+			if t.index.receipts.find(m.ID()).Position != 0 {
 				found = append(found, m)
 			}
 			continue
 		}
-		for _, b := range p.receipts.buckets {
+		for _, b := range t.index.receipts.buckets {
 			for m.Watch = range b.watches[m.Subject] {
 				if found = append(found, m); len(found) >= shard.MaxMarks {
 					return found
@@ -48,7 +48,7 @@ func (p *primary) findMarks(asked []shard.Mark) (found []shard.Mark) {
 			}
 		}
 	}
-	for id := range p.uncommitted {
+	for id := range t.uncommitted {
 		if m, ok := id.Mark(); ok && subjects[m.Subject] {
 			found = append(found, m)
 		}

@@ -1,0 +1,213 @@
+package writes
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cascade-kv/cascade/internal/protocol/command"
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/protocol/walltime"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// Work is counted in the visits of command.Budget, which take between 0.1 and 5 µs. See journal/work-outside-the-lock.md.
+const (
+	// A write is short if its commands take at most this, and its lookups as much again.
+	shortVisits      = 1000
+	shortVisitsPerOp = 8
+	// stepVisits is for all the writes of one step. Those that come after it is spent go to workers.
+	stepVisits = 10_000
+	// elementVisits is for a lookup of elements in the state, which may have to unpack a block.
+	elementVisits = 8
+)
+
+// obstacle is why an evaluation has stopped, and its results are void.
+type obstacle uint8
+
+const (
+	none          obstacle = iota
+	notNow                 // A row is not in memory, the step has no budget left, or the write has been given up.
+	overBudget             // The write is not short.
+	uncheckedTime          // It depends on the time of day, and members must first confirm that (W3).
+	disputedKey            // It depends on which of two clocks is right.
+	failedDisk
+)
+
+// evaluation runs one write against the end of the log. It implements command.Log. Once an obstacle
+// is met it stops the engine and takes every key for absent, so the engine needs to know of none.
+type evaluation struct {
+	inputs
+	scratch   command.Scratch
+	cancelled atomic.Bool // Set within a step, while a worker runs it.
+
+	effects  []shard.Effect
+	outcome  shard.Outcome
+	spent    int // The visits of its commands.
+	obstacle obstacle
+	needs    TimeCheck // With uncheckedTime.
+	err      error     // With failedDisk.
+}
+
+// inputs are all that an evaluation sees of its node.
+type inputs struct {
+	id   shard.ID
+	rows replica.Rows
+	// The overlay has the pending entries, which follow applied. The rows may have those too, or some of them.
+	overlay  *command.Overlay
+	applied  shard.Position
+	pending  []shard.Entry
+	deletion lastDeletions
+
+	now           walltime.Span
+	checked       TimeCheck
+	disputedUntil shard.WallTime // Zero unless two clocks are tied.
+	position      shard.Position // Later than the version of any row.
+	lookups       int            // The visits that are left for those.
+}
+
+type lastDeletions interface {
+	LastDeletion(key []byte) shard.Position
+}
+
+// prepare makes an evaluation see the log as it is now, and only what memory holds of the state.
+func (t *Term) prepare(e *evaluation, checked TimeCheck, visits int) {
+	applied := t.copy.Applied()
+	e.inputs = inputs{
+		id: t.copy.ID, rows: t.host.State.InMemory(),
+		overlay: &t.overlay, applied: applied, pending: t.copy.After(applied), deletion: t.deletions,
+		now: t.host.TimeOfDay(), checked: checked, position: t.copy.Last().Position + 1, lookups: visits,
+	}
+	if tie := &t.host.Clocks.Tie; tie.Tied() {
+		e.disputedUntil = tie.DisputedUntil(t.host.Now, t.host.Wall)
+	}
+	e.obstacle, e.spent = none, 0
+	e.scratch.Visits = visits
+	e.scratch.Sparing = t.node.receipts.tight() // One large reply would then hold up all writes for seconds.
+}
+
+func visitsOfShort(w *shard.Write) int { return shortVisits + shortVisitsPerOp*len(w.Ops) }
+
+// evaluateInStep returns an evaluation that lasts until the next call.
+func (t *Term) evaluateInStep(w *shard.Write, checked TimeCheck) *evaluation {
+	n, e := t.node, &t.node.evaluation
+	if n.stepAt != t.host.Now {
+		n.stepAt, n.stepVisits = t.host.Now, stepVisits
+	}
+	short := visitsOfShort(w)
+	visits := min(short, max(n.stepVisits, 1))
+	t.prepare(e, checked, visits)
+	if n.stepVisits <= 0 && slices.ContainsFunc(w.Ops, func(op shard.Op) bool { return command.LooksUp(&op) }) {
+		e.obstacle = notNow
+		return e
+	}
+	e.run(w.Ops)
+	n.stepVisits -= e.spent + visits - e.lookups
+	if e.obstacle == overBudget && visits < short {
+		e.obstacle = notNow
+	}
+	return e
+}
+
+// lengthen gives a prepared evaluation a write's whole budget. The engine then enforces all of it.
+func (e *evaluation) lengthen() { e.scratch.Visits, e.lookups = shard.MaxWriteVisits, math.MaxInt }
+
+func (e *evaluation) run(ops []shard.Op) {
+	for i := 0; i < len(ops) && e.checked == Unchecked; i++ {
+		if command.NamesTime(&ops[i]) {
+			e.obstacle, e.needs = uncheckedTime, OneMember
+			return
+		}
+	}
+	e.effects, e.outcome = e.scratch.Evaluate(ops, e, e.position, e.now)
+	if e.obstacle == none {
+		e.spent = e.scratch.Spent()
+	}
+	if e.outcome.Failure == shard.EffectsTooLarge && e.scratch.Visits < shard.MaxWriteVisits {
+		e.stop(overBudget)
+	}
+}
+
+func (e *evaluation) stop(why obstacle) {
+	if e.obstacle == none {
+		e.obstacle, e.spent = why, e.scratch.Spent()
+		e.scratch.Stop()
+	}
+}
+
+// spend charges a lookup, and reports whether the evaluation goes on.
+func (e *evaluation) spend(visits int) bool {
+	e.lookups -= visits
+	if e.lookups < 0 {
+		e.stop(overBudget)
+	}
+	if e.cancelled.Load() {
+		e.stop(notNow)
+	}
+	return e.obstacle == none
+}
+
+// check takes the error of a lookup.
+func (e *evaluation) check(err error) {
+	switch {
+	case errors.Is(err, shard.ErrOnDisk):
+		e.stop(notNow)
+	case err != nil:
+		e.err = err
+		e.stop(failedDisk)
+	}
+}
+
+// Row implements command.Log.
+func (e *evaluation) Row(key []byte) shard.Row {
+	if !e.spend(1) {
+		return shard.Row{}
+	}
+	row, written := e.overlay.Lookup(key, e.applied, e.pending)
+	if !written {
+		var err error
+		row, err = e.rows.Lookup(e.id, key)
+		e.check(err)
+	}
+	if row.ExpiresAt != 0 {
+		e.checkDeadline(row)
+	}
+	if !e.spend(len(row.Value) / command.BytesPerVisit) {
+		return shard.Row{}
+	}
+	return row
+}
+
+// DeletedFrom implements command.Log.
+func (e *evaluation) DeletedFrom(key []byte, from shard.Position) bool {
+	return e.deletion.LastDeletion(key) >= from
+}
+
+// Element implements command.Log.
+func (e *evaluation) Element(key, name []byte) ([]byte, bool) {
+	return e.overlay.Elements(e.applied, e.pending).Element(storedElements{e}, key, name)
+}
+
+// Walk implements command.Log.
+func (e *evaluation) Walk(key []byte, w shard.Walk, visit func(name, value []byte) bool) {
+	e.overlay.Elements(e.applied, e.pending).Walk(storedElements{e}, key, w, visit)
+}
+
+// storedElements are those beneath an evaluation's overlay.
+type storedElements struct{ *evaluation }
+
+func (s storedElements) Element(key, name []byte) ([]byte, bool) {
+	if !s.spend(elementVisits) {
+		return nil, false
+	}
+	value, found, err := s.rows.Element(s.id, key, name)
+	s.check(err)
+	return value, found
+}
+
+func (s storedElements) Walk(key []byte, w shard.Walk, visit func(name, value []byte) bool) {
+	if s.spend(elementVisits) {
+		s.check(s.rows.WalkElements(s.id, key, w, visit))
+	}
+}

@@ -1,0 +1,41 @@
+package writes
+
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/protocol/command"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// In one tick, each shard may expire maxExpiredKeys, and all of a node's shards together maxSpareExpiries more.
+const (
+	maxExpiredKeys   = 100
+	maxSpareExpiries = 7000
+)
+
+// Expire logs a delete for the keys whose time has come, and the entry that ends old receipts. It is for
+// each tick of a primary that may log, and is sure of the time. A key that a held write has reserved is left to that.
+func (t *Term) Expire() {
+	t.lapseReceipts()
+	now := t.host.TimeOfDay().Earliest
+	keys, err := t.host.State.Expired(t.copy.ID, now, maxExpiredKeys+t.node.spareExpiries)
+	if t.host.Fail(err) {
+		return
+	}
+	t.node.spareExpiries -= max(0, len(keys)-maxExpiredKeys)
+	t.expire(slices.DeleteFunc(keys, func(due shard.Row) bool {
+		row, written := t.unappliedRow(due.Key)
+		return written && !row.Due(now) || t.reserves(&shard.Op{Kind: shard.OpDelete, Key: due.Key})
+	}))
+}
+
+// expire logs the deletion of keys that are due, in entries of their own.
+func (t *Term) expire(due []shard.Row) {
+	for some := range slices.Chunk(due, shard.MaxBatchKeys) {
+		deletes := make([]shard.Effect, 0, len(some))
+		for _, row := range some {
+			command.Delete(row.Key, row.Type.IsLarge(), func(e shard.Effect) { deletes = append(deletes, e) })
+		}
+		t.Append(shard.Draft{Effects: deletes})
+	}
+}

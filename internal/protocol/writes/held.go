@@ -1,0 +1,179 @@
+package writes
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/protocol/command"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// A request that cannot be taken at once is held, and reserves its keys. Later writes of those keys wait behind it,
+// so it cannot overwrite one that its caller sent after giving up, and a worker can rely on what it has read.
+// Writes of other keys pass it.
+
+// heldOpBytes is about the memory of a held request for each op and once more, beside its keys and values.
+const heldOpBytes = 256
+
+// line is a term's held requests.
+type line struct {
+	held      []*request                 // In order of arrival.
+	latest    map[command.Scope]*request // The last of them that touches each scope.
+	listed    bool                       // In Node.holding.
+	worksLong bool                       // A worker has a long write of this term, which may have been given up.
+}
+
+// heldBefore returns the held requests that a new write must wait for. Each of those waits in turn for the earlier ones of its keys.
+func (l *line) heldBefore(w *shard.Write) (before []*request) {
+	if len(l.held) == 0 {
+		return nil
+	}
+	ops := w.KeyByKey()
+	for i := range ops {
+		if ops[i].Kind == shard.OpDeleteTag && l.reserves(&ops[i]) {
+			return slices.Clone(l.held) // The writes of a tag's keys do not wait for each other, so the last is not enough.
+		}
+		_, follows := command.ScopesOf(&ops[i])
+		for _, scope := range follows {
+			if r := l.latest[scope]; r != nil && (len(before) == 0 || before[len(before)-1] != r) {
+				before = append(before, r)
+			}
+		}
+	}
+	return before
+}
+
+// reserves reports that a held request may touch what an op does.
+func (l *line) reserves(op *shard.Op) bool {
+	if len(l.held) == 0 {
+		return false
+	}
+	_, follows := command.ScopesOf(op)
+	return l.latest[follows[0]] != nil || l.latest[follows[1]] != nil
+}
+
+// hold copies a request out of its caller's memory, and puts it at the end of the line.
+func (t *Term) hold(arrived request) {
+	r := &arrived
+	r.write = r.write.Clone()
+	if r.series != nil {
+		r.series.writes = r.write.Split()
+	}
+	for _, earlier := range r.after { // It will probably need the time too, and one ping then serves both.
+		r.needs = max(r.needs, min(earlier.needs, OneMember))
+	}
+	if t.latest == nil {
+		t.latest = make(map[command.Scope]*request)
+	}
+	for scope := range scopesTouched(r.write) {
+		t.latest[scope] = r
+	}
+	r.bytes = r.write.Bytes() + heldOpBytes*(len(r.write.Ops)+1)
+	t.node.heldBytes += r.bytes
+	t.held = append(t.held, r)
+	if !t.listed {
+		t.listed, t.node.holding = true, append(t.node.holding, t)
+	}
+	if r.checked < r.needs {
+		t.leader.AskTime()
+	} else if len(r.after) == 0 {
+		t.startWork(r)
+	}
+}
+
+func scopesTouched(w *shard.Write) iter.Seq[command.Scope] {
+	return func(yield func(command.Scope) bool) {
+		ops := w.KeyByKey()
+		for i := range ops {
+			touches, _ := command.ScopesOf(&ops[i])
+			if !yield(touches[0]) || !yield(touches[1]) {
+				return
+			}
+		}
+	}
+}
+
+// ReviewHeld goes on with each held request that waits for nothing, in their order. The older ones run out of time first,
+// so none ends before one that it waits for.
+func (t *Term) ReviewHeld() {
+	inDoubt := t.leader.InDoubt()
+	timeAwaited := false // A request has had no answer yet, so no later one has.
+	t.held = slices.DeleteFunc(t.held, func(r *request) bool {
+		if r.checked < r.needs && !timeAwaited {
+			r.checked = t.leader.TimeCheck(r.since)
+		}
+		ended := !inDoubt && r.mayGoOn() && t.resume(r)
+		if !ended && t.host.Now.Sub(r.since) > answerWithin {
+			t.refuse(r, t.errHeldTooLong(r))
+			ended = true
+		}
+		if ended {
+			t.free(r)
+		} else if r.checked < r.needs && !timeAwaited {
+			timeAwaited = r.checked == Unchecked
+			t.leader.AskTime()
+		}
+		return ended
+	})
+}
+
+// mayGoOn reports that a held request waits for no earlier one, no member and no worker.
+func (r *request) mayGoOn() bool {
+	for len(r.after) > 0 && r.after[0].ended {
+		r.after[0], r.after = nil, r.after[1:]
+	}
+	return len(r.after) == 0 && r.checked >= r.needs && (r.work == nil || r.work.finished)
+}
+
+// resume reports whether a held request has ended. If it needs a worker, it gets one.
+func (t *Term) resume(r *request) (ended bool) {
+	if r.work == nil && r.place == longWorker && t.worksLong {
+		return false
+	}
+	refusal := t.refusal(r.write)
+	if startBy := r.write.StartBy; refusal == nil && startBy != 0 && t.host.Now.Add(t.host.Lost) > startBy {
+		refusal = wire.Refuse(wire.Unavailable, "the write's deadline passed while it waited on the primary of shard %d", t.copy.ID)
+	}
+	if refusal != nil {
+		t.refuse(r, refusal)
+		return true
+	}
+	if t.advance(r) {
+		return true
+	}
+	if r.checked >= r.needs {
+		t.startWork(r)
+	}
+	return false
+}
+
+func (t *Term) errHeldTooLong(r *request) *wire.Refusal {
+	if r.checked < r.needs || t.leader.InDoubt() {
+		return ErrNoTime(t.copy.ID)
+	}
+	return wire.Refuse(wire.Overloaded, "the write has waited too long for the disk, or behind long writes, on shard %d's primary", t.copy.ID)
+}
+
+// free gives up what a request that has ended had reserved. A worker that still has it works in vain.
+func (t *Term) free(r *request) {
+	for scope := range scopesTouched(r.write) {
+		if t.latest[scope] == r {
+			delete(t.latest, scope)
+		}
+	}
+	if r.work != nil {
+		r.work.cancelled.Store(true)
+	}
+	t.node.heldBytes -= r.bytes
+	*r = request{ended: true}
+}
+
+// dropHeld refuses every held request.
+func (t *Term) dropHeld(why string) {
+	for _, r := range t.held {
+		t.refuse(r, wire.Refuse(wire.Unavailable, "shard %d: %s", t.copy.ID, why))
+		t.free(r)
+	}
+	t.held = nil
+}

@@ -1,0 +1,63 @@
+package writes
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/command"
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// Tick is how often Node.Tick must be called.
+const Tick = 50 * time.Millisecond
+
+// Node is what the shards of one node share.
+type Node struct {
+	host      *replica.Host
+	receipts  receiptBudget
+	deletions command.Deletions
+	postmarks command.Postmarks
+
+	pendingBytes int     // Of the entries whose writes wait for an answer.
+	heldBytes    int     // Of the writes that are held.
+	holding      []*Term // Those that hold writes.
+	workDone     bool    // A worker has finished since the held writes were last reviewed.
+
+	evaluation    evaluation // Every evaluation within a step reuses it.
+	stepAt        shard.Instant
+	stepVisits    int // What is left for the step that began at stepAt.
+	spareExpiries int // What is left for this tick.
+}
+
+// NewNode returns the shared state for a host's shards. receiptBytes bounds their memory of request ids.
+func NewNode(host *replica.Host, receiptBytes int) *Node {
+	return &Node{host: host, receipts: receiptBudget{bytes: receiptBytes}}
+}
+
+// Tick comes before that of any Index or Term.
+func (n *Node) Tick() {
+	n.spareExpiries = maxSpareExpiries
+	n.receipts.tick()
+	n.ReviewHeld()
+}
+
+// Pending reports that some write that was logged has yet to be answered.
+func (n *Node) Pending() bool { return n.pendingBytes > 0 }
+
+// ReviewHeld goes on with the held writes. It follows each answer with the time of day.
+func (n *Node) ReviewHeld() {
+	n.workDone = false
+	n.holding = slices.DeleteFunc(n.holding, func(t *Term) bool {
+		t.ReviewHeld()
+		t.listed = len(t.held) > 0
+		return !t.listed
+	})
+}
+
+// TakeWork comes after a step's inputs. It logs what workers have evaluated.
+func (n *Node) TakeWork() {
+	if n.workDone {
+		n.ReviewHeld()
+	}
+}
