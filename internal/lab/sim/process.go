@@ -57,6 +57,7 @@ type process struct {
 
 	indexed, mostIndexed int // Receipts read in this step, and in any.
 	lookedUp             int // Bytes of values, since the start.
+	mostLookedUp         int // In any one step.
 }
 
 // published is what a copy last told its readers.
@@ -104,6 +105,7 @@ func (p *process) wakeAt(at moment) {
 }
 
 func (p *process) step() {
+	lookedUp := p.lookedUp
 	p.core.Begin(p.now(), p.node.wall())
 	p.core.SetContention(p.node.contention)
 	if p.node.cluster.triesLanes {
@@ -115,6 +117,7 @@ func (p *process) step() {
 		call()
 	}
 	p.endStep()
+	p.mostLookedUp = max(p.mostLookedUp, p.lookedUp-lookedUp)
 }
 
 // loseProcessor makes the next step of a starved node wait. Most waits are short.

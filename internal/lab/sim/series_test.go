@@ -15,7 +15,7 @@ func TestASeriesOnALargeValueIsTakenInBoundedPieces(t *testing.T) {
 		parts, mostPending int
 	}{
 		"logged": {shard.Op{Kind: shard.OpExpire, Key: []byte("k"), Expiry: shard.ExpiryAfter, Number: time.Hour.Milliseconds()}, 40, 20},
-		"read":   {shard.Op{Kind: shard.OpCheck, Key: []byte("k"), If: shard.IfExists}, 200, 130},
+		"read":   {shard.Op{Kind: shard.OpCheck, Key: []byte("k"), If: shard.IfExists}, 200, 200},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := &story{requests: make(map[string]*request)}
@@ -35,6 +35,9 @@ func TestASeriesOnALargeValueIsTakenInBoundedPieces(t *testing.T) {
 			})
 			if s.err != nil || len(series.result.Parts) != c.parts || pending == 0 || pending > c.mostPending {
 				t.Fatalf("%d of %d parts were answered, and %d taken at once: %v", len(series.result.Parts), c.parts, pending, s.err)
+			}
+			if most := primary.process.mostLookedUp; most > shard.MaxLookupBytes {
+				t.Errorf("one step looked up %d bytes", most)
 			}
 		})
 	}

@@ -21,7 +21,7 @@ const (
 
 func (w *writeWorkers) StartWork(work replica.Work) {
 	p, c := w.process, w.process.cluster
-	begin, takes := c.now, shortWorkTime+c.reads.upTo(c.reads.slowest)
+	begin, takes := c.now, shortWorkTime+c.reads.quickest+c.reads.upTo(c.reads.spread)
 	if work.Long {
 		begin, takes = max(begin, w.longFreeAt), takes+longWorkTime
 		w.longFreeAt = begin.add(takes)
@@ -38,15 +38,16 @@ func (w *writeWorkers) StartWork(work replica.Work) {
 // coldReads is how a cluster's writes fare that look at the state.
 type coldReads struct {
 	stream
-	misses  float64       // The chance that a row or an element is not in memory.
-	slowest time.Duration // That a worker takes for a write.
+	misses float64 // The chance that a row or an element is not in memory.
+	// A worker takes quickest for a write, and up to spread more.
+	quickest, spread time.Duration
 }
 
 // chillReads makes rows cold in three of four random runs.
 func (c *cluster) chillReads() {
 	r := &c.reads
-	r.misses = pick(r.rng, 0, 0.05, 0.3, 1)
-	r.slowest = pick(r.rng, time.Millisecond, 20*time.Millisecond, 300*time.Millisecond)
+	r.misses = [...]float64{0, 0.05, 0.3, 1}[c.seed/4%4]
+	r.spread = pick(r.rng, time.Millisecond, 20*time.Millisecond, 300*time.Millisecond)
 }
 
 // InMemory implements replica.State.

@@ -40,8 +40,7 @@ func (t *Term) Write(w *shard.Write, reply Reply) {
 	if t.leader.InDoubt() {
 		r.needs = OneMember
 	}
-	r.after = t.heldBefore(w)
-	if len(r.after) > 0 || r.needs != Unchecked || !t.advance(&r) {
+	if t.placeBehind(&r) || r.needs != Unchecked || !t.advance(&r) {
 		t.hold(r)
 	}
 }

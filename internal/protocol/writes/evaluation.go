@@ -21,6 +21,8 @@ const (
 	stepVisits = 10_000
 	// elementVisits is for a lookup of elements in the state, which may have to unpack a block.
 	elementVisits = 8
+	// copiedBytesPerVisit is for the values that lookups return.
+	copiedBytesPerVisit = 4 << 10
 )
 
 // obstacle is why an evaluation has stopped, and its results are void.
@@ -173,7 +175,7 @@ func (e *evaluation) Row(key []byte) shard.Row {
 	if row.ExpiresAt != 0 {
 		e.checkDeadline(row)
 	}
-	if !e.spend(len(row.Value) / command.BytesPerVisit) {
+	if !e.spend(len(row.Value) / copiedBytesPerVisit) {
 		return shard.Row{}
 	}
 	return row

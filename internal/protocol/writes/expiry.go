@@ -25,7 +25,7 @@ func (t *Term) Expire() {
 	t.node.spareExpiries -= max(0, len(keys)-maxExpiredKeys)
 	t.expire(slices.DeleteFunc(keys, func(due shard.Row) bool {
 		row, written := t.unappliedRow(due.Key)
-		return written && !row.Due(now) || t.reserves(&shard.Op{Kind: shard.OpDelete, Key: due.Key})
+		return written && !row.Due(now) || t.reserves(due.Key)
 	}))
 }
 

@@ -18,39 +18,48 @@ const heldOpBytes = 256
 
 // line is a term's held requests.
 type line struct {
-	held      []*request                 // In order of arrival.
-	latest    map[command.Scope]*request // The last of them that touches each scope.
-	listed    bool                       // In Node.holding.
-	worksLong bool                       // A worker has a long write of this term, which may have been given up.
+	held      []*request // In order of arrival.
+	reserved  map[command.Scope]reservation
+	listed    bool // In Node.holding.
+	worksLong bool // A worker has a long write of this term, which may have been given up.
 }
 
-// heldBefore returns the held requests that a new write must wait for. Each of those waits in turn for the earlier ones of its keys.
-func (l *line) heldBefore(w *shard.Write) (before []*request) {
-	if len(l.held) == 0 {
-		return nil
-	}
-	ops := w.KeyByKey()
-	for i := range ops {
-		if ops[i].Kind == shard.OpDeleteTag && l.reserves(&ops[i]) {
-			return slices.Clone(l.held) // The writes of a tag's keys do not wait for each other, so the last is not enough.
-		}
-		_, follows := command.ScopesOf(&ops[i])
-		for _, scope := range follows {
-			if r := l.latest[scope]; r != nil && (len(before) == 0 || before[len(before)-1] != r) {
-				before = append(before, r)
-			}
-		}
-	}
-	return before
+// reservation is the held requests that touch one scope. Those of a key end in their order, and those of a tag in any.
+type reservation struct {
+	latest *request
+	ops    int
 }
 
-// reserves reports that a held request may touch what an op does.
-func (l *line) reserves(op *shard.Op) bool {
+// placeBehind notes which held requests a new one must wait for, and reports whether there are any.
+// The latest of each key is enough, since that waits in turn for the earlier ones.
+func (l *line) placeBehind(r *request) (waits bool) {
 	if len(l.held) == 0 {
 		return false
 	}
-	_, follows := command.ScopesOf(op)
-	return l.latest[follows[0]] != nil || l.latest[follows[1]] != nil
+	ops := r.write.KeyByKey()
+	for i := range ops {
+		_, follows := command.ScopesOf(&ops[i])
+		for _, scope := range follows {
+			earlier := l.reserved[scope].latest
+			if earlier == nil {
+				continue
+			}
+			r.afterAll = r.afterAll || ops[i].Kind == shard.OpDeleteTag
+			r.needs = max(r.needs, min(earlier.needs, OneMember)) // It will probably need the time too, and one ping then serves both.
+			r.after = append(r.after, earlier)
+		}
+	}
+	r.after = slices.Compact(r.after)
+	return len(r.after) > 0
+}
+
+// reserves reports that a held request may touch a key.
+func (l *line) reserves(key []byte) bool {
+	if len(l.held) == 0 {
+		return false
+	}
+	_, follows := command.ScopesOf(&shard.Op{Key: key})
+	return l.reserved[follows[0]].ops+l.reserved[follows[1]].ops > 0
 }
 
 // hold copies a request out of its caller's memory, and puts it at the end of the line.
@@ -60,14 +69,11 @@ func (t *Term) hold(arrived request) {
 	if r.series != nil {
 		r.series.writes = r.write.Split()
 	}
-	for _, earlier := range r.after { // It will probably need the time too, and one ping then serves both.
-		r.needs = max(r.needs, min(earlier.needs, OneMember))
-	}
-	if t.latest == nil {
-		t.latest = make(map[command.Scope]*request)
+	if t.reserved == nil {
+		t.reserved = make(map[command.Scope]reservation)
 	}
 	for scope := range scopesTouched(r.write) {
-		t.latest[scope] = r
+		t.reserved[scope] = reservation{latest: r, ops: t.reserved[scope].ops + 1}
 	}
 	r.bytes = r.write.Bytes() + heldOpBytes*(len(r.write.Ops)+1)
 	t.node.heldBytes += r.bytes
@@ -98,12 +104,13 @@ func scopesTouched(w *shard.Write) iter.Seq[command.Scope] {
 // so none ends before one that it waits for.
 func (t *Term) ReviewHeld() {
 	inDoubt := t.leader.InDoubt()
+	first := true        // Every earlier request has ended.
 	timeAwaited := false // A request has had no answer yet, so no later one has.
 	t.held = slices.DeleteFunc(t.held, func(r *request) bool {
 		if r.checked < r.needs && !timeAwaited {
 			r.checked = t.leader.TimeCheck(r.since)
 		}
-		ended := !inDoubt && r.mayGoOn() && t.resume(r)
+		ended := !inDoubt && r.mayGoOn(first) && t.resume(r)
 		if !ended && t.host.Now.Sub(r.since) > answerWithin {
 			t.refuse(r, t.errHeldTooLong(r))
 			ended = true
@@ -114,12 +121,16 @@ func (t *Term) ReviewHeld() {
 			timeAwaited = r.checked == Unchecked
 			t.leader.AskTime()
 		}
+		first = first && ended
 		return ended
 	})
 }
 
 // mayGoOn reports that a held request waits for no earlier one, no member and no worker.
-func (r *request) mayGoOn() bool {
+func (r *request) mayGoOn(first bool) bool {
+	if r.afterAll && !first {
+		return false
+	}
 	for len(r.after) > 0 && r.after[0].ended {
 		r.after[0], r.after = nil, r.after[1:]
 	}
@@ -158,8 +169,12 @@ func (t *Term) errHeldTooLong(r *request) *wire.Refusal {
 // free gives up what a request that has ended had reserved. A worker that still has it works in vain.
 func (t *Term) free(r *request) {
 	for scope := range scopesTouched(r.write) {
-		if t.latest[scope] == r {
-			delete(t.latest, scope)
+		left := t.reserved[scope]
+		left.ops--
+		if left.ops == 0 {
+			delete(t.reserved, scope)
+		} else {
+			t.reserved[scope] = left
 		}
 	}
 	if r.work != nil {

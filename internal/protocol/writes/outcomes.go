@@ -49,7 +49,7 @@ func (u *unanswered) add(r *shard.Receipt) (kept bool) {
 	}
 	if s != nil && answered > s.answered {
 		s.answered = answered
-		u.drop(sender, func(k *keptOutcome) bool { return k.serial <= answered })
+		u.drop(sender, func(k keptOutcome) bool { return k.serial <= answered })
 	}
 	return kept
 }
@@ -63,10 +63,10 @@ func (u *unanswered) addSender(sender shard.Sender) *senderOutcomes {
 	return u.senders[sender]
 }
 
-func (u *unanswered) drop(sender shard.Sender, needless func(*keptOutcome) bool) {
+func (u *unanswered) drop(sender shard.Sender, needless func(keptOutcome) bool) {
 	s := u.senders[sender]
 	s.kept = slices.DeleteFunc(s.kept, func(k keptOutcome) bool {
-		if !needless(&k) {
+		if !needless(k) {
 			return false
 		}
 		u.bytes -= k.bytes()
@@ -81,7 +81,7 @@ func (u *unanswered) drop(sender shard.Sender, needless func(*keptOutcome) bool)
 // forgetBefore drops what senders have left behind that never wrote again.
 func (u *unanswered) forgetBefore(position shard.Position) {
 	for sender := range u.senders {
-		u.drop(sender, func(k *keptOutcome) bool { return k.position < position })
+		u.drop(sender, func(k keptOutcome) bool { return k.position < position })
 	}
 }
 

@@ -18,10 +18,11 @@ type request struct {
 	fetched        bool  // A worker has been told to read all its rows side by side.
 
 	// These are for a request that is held.
-	after []*request // The earlier ones that share a key with it, and may not have ended.
-	work  *work      // The evaluation of its next write, once a worker has been given that.
-	bytes int
-	ended bool
+	after    []*request // The earlier ones that share a key with it, and may not have ended.
+	afterAll bool       // It deletes a tag that is reserved, and waits for every earlier one.
+	work     *work      // The evaluation of its next write, once a worker has been given that.
+	bytes    int
+	ended    bool
 }
 
 // place is where a write is evaluated.

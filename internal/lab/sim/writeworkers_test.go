@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/protocol/writes"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// coldStory is a cluster in which every write that looks at the state takes a worker for coldWork.
+type coldStory struct {
+	*story
+	answered []*write // In the order of their answers, which are in their field result.
+}
+
+const coldWork = 500 * time.Millisecond
+
+func beginColdStory(t *testing.T) *coldStory {
+	s := &coldStory{story: beginStory(t, "nodes=4")}
+	s.reads.misses, s.reads.quickest = 1, coldWork
+	return s
+}
+
+// start sends a write to the primary, and returns once that has it.
+func (s *coldStory) start(w *write) *write {
+	s.attempt(w, s.named("primary")[0], localDelay, func(r writes.Result) { w.result, s.answered = r, append(s.answered, w) })
+	s.advance(patience)
+	return w
+}
+
+func (s *coldStory) write(kind shard.OpKind, key string) *write {
+	return s.start(s.newWrite(0, shard.Op{Kind: kind, Key: []byte(key), Value: []byte("7"), Number: 1}))
+}
+
+func (s *coldStory) row(key string) shard.Row { return s.truths[0].head.rows[key] }
+
+func TestW6AColdWriteHoldsUpOnlyTheWritesOfItsKeys(t *testing.T) {
+	s := beginColdStory(t)
+	cold, sameKey, otherKey := s.write(shard.OpIncrement, "{t}k"), s.write(shard.OpPut, "{t}k"), s.write(shard.OpPut, "{t}other")
+	s.advance(2 * coldWork)
+	if want := []*write{otherKey, cold, sameKey}; !slices.Equal(s.answered, want) || string(s.row("{t}k").Value) != "7" {
+		t.Errorf("they were answered in the order %v, and left %q", s.answered, s.row("{t}k").Value)
+	}
+}
+
+func TestW6TheDeleteOfATagWaitsForEveryWorkerOnItsKeys(t *testing.T) {
+	s := beginColdStory(t)
+	slow := s.write(shard.OpIncrement, "{t}slow")
+	s.reads.quickest = 0
+	quick, tag := s.write(shard.OpIncrement, "{t}quick"), s.write(shard.OpDeleteTag, "t")
+	later := s.write(shard.OpPut, "{t}later")
+	s.advance(2 * coldWork)
+	if want := []*write{quick, slow, tag, later}; !slices.Equal(s.answered, want) {
+		t.Errorf("they were answered in the order %v", s.answered)
+	}
+}
+
+func TestW6AKeyDoesNotExpireBeneathAWorker(t *testing.T) {
+	s := beginColdStory(t)
+	s.start(s.newWrite(0, shard.Op{Kind: shard.OpPut, Key: []byte("k"), Expiry: shard.ExpiryAfter, Number: (coldWork * 3 / 2).Milliseconds()}))
+	s.advance(patience)
+	persist := s.start(s.newWrite(0, shard.Op{Kind: shard.OpExpire, Key: []byte("k")})) // Its second try spans the deadline.
+	s.advance(3 * coldWork)
+	if got := persist.result.Outcome.Unpack().Results; !slices.Equal(got, []int64{1}) || !s.row("k").Exists() {
+		t.Errorf("the results are %v, and the row is %+v", got, s.row("k"))
+	}
+}
+
+func TestW6AWorkersWriteIsNotLoggedOnceItsIDIsTaken(t *testing.T) {
+	s := beginColdStory(t)
+	cold := s.write(shard.OpIncrement, "k")
+	delete(s.writes, cold.ID) // The checks of W1 would take the other write's entry for its.
+	s.reads.misses = 0
+	never := shard.Op{Kind: shard.OpCheck, Key: []byte("other"), If: shard.IfExists}
+	s.start(&write{Write: shard.Write{ID: cold.ID, Repeat: true, Ops: []shard.Op{never}}})
+	s.advance(2 * coldWork)
+	if cold.result.Outcome.Unpack().Failure == shard.NoFailure || s.row("k").Exists() {
+		t.Errorf("it was answered %+v, and left %+v", cold.result, s.row("k"))
+	}
+}
+
+func TestW6AWorkersWriteIsNotLoggedAfterItsDeadline(t *testing.T) {
+	s := beginColdStory(t)
+	w := s.newWrite(0, shard.Op{Kind: shard.OpIncrement, Key: []byte("k"), Number: 1})
+	w.StartBy = s.named("primary")[0].process.now().Add(coldWork / 2)
+	s.start(w)
+	s.advance(2 * coldWork)
+	if w.result.Refusal == nil || w.result.Refusal.Code != wire.Unavailable || s.row("k").Exists() {
+		t.Errorf("it was answered %+v, and left %+v", w.result, s.row("k"))
+	}
+}
+
+func TestW6AWorkersWriteEndsWithItsTerm(t *testing.T) {
+	s := beginColdStory(t)
+	old := s.named("primary")[0]
+	s.reads.quickest = 5 * coldWork
+	w := s.write(shard.OpIncrement, "k")
+	s.play([]string{"isolate", string(old.ID)}, nil)
+	s.advance(3 * coldWork)
+	s.play([]string{"mend"}, nil)
+	s.advance(3 * coldWork)
+	if s.named("primary")[0] == old || w.result.Refusal == nil || w.result.Refusal.Code != wire.Unavailable || s.row("k").Exists() {
+		t.Fatalf("it was answered %+v, and left %+v", w.result, s.row("k"))
+	}
+	s.reads.quickest = 0
+	s.start(w)
+	if w.result.Refusal != nil || string(s.row("k").Value) != "1" {
+		t.Errorf("its repeat was answered %+v, and left %+v", w.result, s.row("k"))
+	}
+}
+
+func TestW6NoStepLooksUpMuchForAnyNumberOfLongWrites(t *testing.T) {
+	const longWrites = 30
+	s := &coldStory{story: beginStory(t, "nodes=3")}
+	primary, key := s.named("primary")[0], []byte("big")
+	s.start(s.newWrite(0, shard.Op{Kind: shard.OpPut, Key: key, Value: make([]byte, shard.MaxValueBytes)}))
+	s.advance(time.Second)
+	long := slices.Repeat([]shard.Op{{Kind: shard.OpCheck, Key: key, If: shard.IfExists}}, shard.MaxLookupBytes/shard.MaxValueBytes)
+	confirmed := 0
+	for range longWrites {
+		s.attempt(s.newWrite(0, long...), primary, localDelay, func(r writes.Result) {
+			if r.Refusal == nil && r.Outcome.Unpack().Failure == shard.NoFailure {
+				confirmed++
+			}
+		})
+	}
+	s.advance(3 * time.Second)
+	if most := primary.process.mostLookedUp; confirmed != longWrites || most > shard.MaxLookupBytes/8 {
+		t.Errorf("%d were confirmed, and one step looked up %d bytes", confirmed, most)
+	}
+}
