@@ -22,7 +22,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/sys/textfile"
-	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 const fromHelp = `
@@ -109,9 +108,7 @@ func (s *redisSource) options(cmd *cobra.Command, target *clusterFlag, cluster *
 	if result.Err != nil {
 		return o, result.Err
 	}
-	if o.Level = level; level < shard.Level3 {
-		o.NoCollections = wire.ErrNoCollections
-	}
+	o.Level = level
 	return o, nil
 }
 

@@ -50,11 +50,6 @@ func newModel(t rapid.TB, spec Spec, nodes []Node) *model {
 	return m
 }
 
-// drawLevel lets a property hold also for a cluster whose operator holds the level of the last release.
-func (m *model) drawLevel(t *rapid.T) {
-	m.setLevel(rapid.SampledFrom([]shard.Level{shard.NewestLevel, shard.Level3}).Draw(t, "level"))
-}
-
 func (m *model) Answered(node shard.NodeID) bool { return !m.dead[node] }
 func (m *model) Empty(node shard.NodeID) bool    { return m.built.GroupOf(node) < 0 }
 func (m *model) Weights() ([]float64, bool)      { return m.weights, !m.green }
@@ -275,7 +270,6 @@ func TestAnyOrdersAreCarriedOut(t *testing.T) {
 			Shards: rapid.IntRange(1, 20).Draw(t, "shards"), Followers: rapid.IntRange(0, known-3).Draw(t, "followers"),
 			SyncSets: rapid.IntRange(1, 3).Draw(t, "sets"), LocalSync: rapid.Bool().Draw(t, "local"),
 		}, fleet[:known])
-		m.drawLevel(t)
 		if m.round() {
 			t.Fatalf("a first plan was changed: %+v", Diff(m.built, m.layout))
 		}

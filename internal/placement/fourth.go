@@ -19,10 +19,8 @@ func (l *Layout) wideGroups() []bool {
 }
 
 func (l *Layout) wantsFourHosts(id shard.ID) bool {
-	return l.guardsFourthHosts() && l.keepsThreeDisks(id)
+	return !l.Splitting && l.keepsThreeDisks(id)
 }
-
-func (l *Layout) guardsFourthHosts() bool { return l.Level >= shard.Level4 && !l.Splitting }
 
 // offersFourHosts reports that a group will be on four hosts or more.
 func (l *Layout) offersFourHosts(group GroupID) bool {
@@ -32,7 +30,7 @@ func (l *Layout) offersFourHosts(group GroupID) bool {
 // lastFourth reports that without a node which no operator has retired, one of these shards would
 // lose a host and have copies on under four. The dead may come back with theirs.
 func (l *Layout) lastFourth(node shard.NodeID, group GroupID, ids []shard.ID) bool {
-	if l.Level < shard.Level4 || !l.unretired(node) || l.Splitting && l.States[node] != Dead {
+	if !l.unretired(node) || l.Splitting && l.States[node] != Dead {
 		return false
 	}
 	return slices.ContainsFunc(ids, func(id shard.ID) bool {
@@ -50,7 +48,7 @@ func (c *crew) thickenedBy(n Node) bool { return c.thin() && c.hosts[n.Host] == 
 
 // markWide makes every team seek four hosts if the shards of one need them, or are about to. It could take none of those otherwise.
 func (r *roster) markWide() {
-	wide := r.guardsFourthHosts() && (slices.ContainsFunc(r.teams, func(t *team) bool { return !t.empty && len(t.hosts) > shard.FullSet }) ||
+	wide := !r.Splitting && (slices.ContainsFunc(r.teams, func(t *team) bool { return !t.empty && len(t.hosts) > shard.FullSet }) ||
 		slices.Contains(r.wideGroups(), true))
 	for _, t := range r.teams {
 		t.wide, t.live.wide = wide, wide
@@ -94,7 +92,7 @@ func (r *roster) closeThin() {
 }
 
 // Split is an operator's order, within Edit, to form groups of three although their shards then need only two disks.
-func (l *Layout) Split() { l.Splitting = l.Level >= shard.Level4 }
+func (l *Layout) Split() { l.Splitting = true }
 
 // reviewSplit ends that order once a round has changed nothing, and nothing has kept it from doing so.
 func (l *Layout) reviewSplit(old *Layout, facts Facts) {

@@ -76,9 +76,6 @@ func (r *roster) withResting(t *team) []Node {
 	return nodes
 }
 
-// mendsFrailty is false while a planner of level 1 may run, which would undo that work.
-func (l *Layout) mendsFrailty() bool { return l.Needs >= shard.Level2 }
-
 // closeFrail closes a frail group that no transfer has steadied. Its shards and then its nodes go
 // to the others. That copies much, so it waits until the groups are otherwise at rest.
 func (r *roster) closeFrail() {
@@ -86,7 +83,7 @@ func (r *roster) closeFrail() {
 	unsettled := func(t *team) bool {
 		return r.Groups[t.group].Closing && len(r.Groups[t.group].Nodes) > 0 || len(t.live.nodes) < len(t.nodes)
 	}
-	if len(teams) == 0 || !r.mendsFrailty() || len(r.Transfers) > 0 || slices.ContainsFunc(r.teams, unsettled) {
+	if len(teams) == 0 || len(r.Transfers) > 0 || slices.ContainsFunc(r.teams, unsettled) {
 		return
 	}
 	smallest := slices.MinFunc(teams, func(a, b *team) int { return cmp.Compare(len(a.nodes), len(b.nodes)) })

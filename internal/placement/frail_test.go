@@ -93,15 +93,10 @@ func TestAnyGrowthEndsWithNoGroupOnOneFarMachine(t *testing.T) {
 	})
 }
 
-// The planner of level 1 forms such groups, and would form them again.
-func TestFrailGroupsAreLeftAloneWhileAPlannerOfLevel1MayRun(t *testing.T) {
+// Release 3b92399 formed such groups.
+func TestStoredGroupsThatAreFrailAreMended(t *testing.T) {
 	m := newModel(t, Spec{Shards: 8, Followers: 1, LocalSync: true}, fleetOf(6, 2))
 	m.layout.LocalSync = false
-	m.setLevel(0)
-	if m.settle(); m.moves > 0 || len(m.shares()) != 2 {
-		t.Errorf("%d moves left the groups %+v", m.moves, m.layout.Groups)
-	}
-	m.setLevel(shard.NewestLevel)
 	m.settle()
 	m.requireTwoRegionsAfterAnyDeath()
 }

@@ -18,7 +18,6 @@ const AllRegions shard.Region = "all"
 const freeOneIn = 4
 
 var (
-	errHomesLevel   = errors.New(`a new home needs feature level 3; "cascade status" says what holds it back`)
 	errHomesRebuild = errors.New(`the control store is being rebuilt, and a node that is still away may know of homes; finish "cascade recover" first`)
 )
 
@@ -33,12 +32,7 @@ func CheckHomes(names, regions []shard.Region, shards int) error {
 
 // AddHomes proposes a home for each of these regions that has none, within Edit.
 func (l *Layout) AddHomes(names ...shard.Region) error {
-	return l.editAllHomes(func() error {
-		if homeless, _ := l.homeless(names); len(homeless) > 0 && l.Level < shard.Level3 {
-			return errHomesLevel
-		}
-		return l.addHomes(names)
-	})
+	return l.editAllHomes(func() error { return l.addHomes(names) })
 }
 
 func (l *Layout) addHomes(names []shard.Region) error {
@@ -114,16 +108,6 @@ func (l *Layout) addHome(name shard.Region, start, size int) {
 	l.RegionHomes = append(slices.Clip(l.RegionHomes), shard.Home{Name: name, First: first, Last: end - 1, Region: name})
 }
 
-// PostponeHomes takes the homes out of a first plan that is below their level. The planner adds them once that rises.
-func (l *Layout) PostponeHomes() {
-	if l.Level < shard.Level2 {
-		l.RegionHomes = nil
-		for i := range l.Groups {
-			l.Groups[i].Leads = nil
-		}
-	}
-}
-
 // PointHome has a home's primaries go to a region, within Edit. Its tags stay as they are.
 func (l *Layout) PointHome(name, region shard.Region) error {
 	return l.editAllHomes(func() error { return l.pointHome(name, region) })
@@ -150,9 +134,6 @@ func (l *Layout) AdoptHomes(homes shard.Homes) error {
 func (l *Layout) adoptHomes(homes shard.Homes) error {
 	if err := homes.Check(); err != nil || l.RegionHomes.Keeps(homes) {
 		return err
-	}
-	if l.Level < shard.Level3 {
-		return errHomesLevel
 	}
 	own := l.RegionHomes
 	l.RegionHomes, l.HomeWeights = slices.Clone(homes), nil

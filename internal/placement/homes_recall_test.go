@@ -9,7 +9,7 @@ import (
 )
 
 func inOneRegion() *Layout {
-	return &Layout{Nodes: []Node{{Region: "a"}}, Homes: make([]Home, 8), Orders: Orders{Levels: shard.Levels{Level: shard.Level3}}}
+	return &Layout{Nodes: []Node{{Region: "a"}}, Homes: make([]Home, 8)}
 }
 
 func TestNoHomeIsAddedDuringARebuild(t *testing.T) {

@@ -1,11 +1,9 @@
 package placement
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"reflect"
-	"regexp"
 	"slices"
 	"testing"
 
@@ -197,11 +195,6 @@ func TestLaterHomesTakeOnlyFreeShards(t *testing.T) {
 
 func TestBadOrdersForHomesAreRefused(t *testing.T) {
 	m := newModel(t, Spec{Shards: 2}, planFleet(3, 3, 1))
-	m.setLevel(0)
-	if err := m.edit(func(l *Layout) error { return l.AddHomes("r0") }); !errors.Is(err, errHomesLevel) {
-		t.Errorf("at level 1: %v", err)
-	}
-	m.layout.Level = shard.Level3
 	for name, order := range map[string]func(*Layout) error{
 		"an unknown region":      func(l *Layout) error { return l.AddHomes("mars") },
 		"more homes than shards": func(l *Layout) error { return l.AddHomes(AllRegions) },
@@ -242,16 +235,6 @@ func BenchmarkAdvanceWithHomes(b *testing.B) {
 			b.ReportMetric(float64(m.syncSets()), "sync-sets")
 			b.ReportMetric(float64(m.moves), "moves")
 		})
-	}
-}
-
-func TestAPlanBelowLevel2HasNothingOfHomes(t *testing.T) {
-	m := newModel(t, Spec{Shards: 8, Followers: 3, Homes: allHomes}, planFleet(12, 3, 1))
-	m.setLevel(0)
-	m.layout.PostponeHomes()
-	m.settle()
-	if text, _ := json.Marshal(m.layout); regexp.MustCompile(`region_homes|home_weights|leads|ordered`).Match(text) {
-		t.Errorf("the layout is %s", text)
 	}
 }
 

@@ -29,58 +29,21 @@ func (l *Layout) SettleHosts(registered []Node, machines Machines) []Node {
 	for i, n := range registered {
 		settled[i].Host = chosen[names.first(n.Host)]
 	}
-	if l.Needs < shard.Level4 {
-		l.keepApart(registered, settled, machines)
-	}
 	return settled
 }
 
-// keepApart undoes the joins that would leave a group under three hosts, as the planner of level 3 does.
-// That ends as soon as such a planner is barred, and so before any need for three disks is held.
-func (l *Layout) keepApart(registered, settled []Node, machines Machines) {
-	givers := map[string]int{}
-	for _, n := range registered {
-		givers[n.Host]++
-	}
-	next, tallies := l.tallyHosts(settled), l.tallyHosts(nil)
-	for i, n := range registered {
-		was, host, tally := l.HostOf(n.ID), settled[i].Host, tallies[n.ID]
-		if tally == nil || len(next[n.ID]) >= shard.FullSet || host == was {
-			continue
-		}
-		if named := machines.Of[n.ID] == "" || givers[n.Host] > 1; named && host == n.Host || !tally.wouldLack(was, host) {
-			tally.move(was, host)
-		} else {
-			settled[i].Host = was
-		}
-	}
-}
-
-// OnOneMachine returns the nodes of the groups whose copies are all on one machine. Level 4 would stop their writes.
+// OnOneMachine returns the nodes of the groups whose copies are all on one machine, and which the layout takes for several hosts.
+// Only a planner below shard.OldestLevel left them so. SettleHosts would join them, which stops their writes.
 func (l *Layout) OnOneMachine(of map[shard.NodeID]shard.MachineID) (nodes []shard.NodeID) {
 	for _, g := range l.Groups {
 		filled := l.veterans(g)
 		apart := func(n shard.NodeID) bool { return of[n] == "" || of[n] != of[filled[0]] }
-		if l.Needs < shard.Level4 && !slices.ContainsFunc(filled, apart) && l.Hosts(filled) > 1 {
+		if !slices.ContainsFunc(filled, apart) && l.Hosts(filled) > 1 {
 			nodes = append(nodes, filled...)
 		}
 	}
 	slices.Sort(nodes)
 	return nodes
-}
-
-// ServedFromOneMachine is OnOneMachine for the nodes that serve all of their shards. Below level 4,
-// the layout does not show that a newcomer which has been hurried is still copying.
-func (l *Layout) ServedFromOneMachine(of map[shard.NodeID]shard.MachineID, facts Facts) bool {
-	seen := l.clone()
-	for id := range shard.ID(l.Shards()) {
-		for _, node := range l.Holders(id) {
-			if !facts.Serves(node, id) {
-				seen.Newcomers[node] = true
-			}
-		}
-	}
-	return len(seen.OnOneMachine(of)) > 0
 }
 
 // veterans returns a group's nodes without the newcomers, whose hosts a write could use only after a whole copy.
@@ -182,36 +145,4 @@ func (s synonyms) join(a, b string) {
 	if a, b = s.first(a), s.first(b); a != b {
 		s[max(a, b)] = min(a, b)
 	}
-}
-
-// hostTally counts a group's nodes on each host.
-type hostTally map[string]int
-
-// tallyHosts returns the tally of each node's group, as it would be with some nodes changed.
-func (l *Layout) tallyHosts(changed []Node) map[shard.NodeID]hostTally {
-	hosts := make(map[shard.NodeID]string, len(l.Nodes))
-	for _, n := range slices.Concat(l.Nodes, changed) {
-		hosts[n.ID] = n.Host
-	}
-	tallies := make(map[shard.NodeID]hostTally, len(l.Nodes))
-	for _, g := range l.Groups {
-		tally := hostTally{}
-		for _, id := range l.veterans(g) {
-			tally[hosts[id]]++
-			tallies[id] = tally
-		}
-	}
-	return tallies
-}
-
-// wouldLack reports that a node's change of host would take one that the group's sync sets need.
-func (t hostTally) wouldLack(from, to string) bool {
-	return len(t) <= shard.FullSet && t[from] == 1 && t[to] > 0
-}
-
-func (t hostTally) move(from, to string) {
-	if t[from]--; t[from] == 0 {
-		delete(t, from)
-	}
-	t[to]++
 }

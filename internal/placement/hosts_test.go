@@ -14,26 +14,26 @@ import (
 // Each letter is a node's: its host in the layout, the name that it gives or "." if it is not registered, and its machine or "-".
 func TestNodesOfOneMachineGetOneHost(t *testing.T) {
 	for name, c := range map[string]struct{ listed, given, machines, running, want string }{
-		"a new cluster":                   {"", "abcde", "XXYYZ", "", "aacce"},
-		"a new cluster on one machine":    {"", "abc", "XXX", "", "aaa"},
-		"named hosts":                     {"abcd", "abcd", "----", "", "abcd"},
-		"one name on two machines":        {"aacd", "aacd", "WXYZ", "WXYZ", "aacd"},
-		"half way through an upgrade":     {"aacd", "aacd", "X-Y-", "XY", "aacd"},
-		"the end of an upgrade":           {"abcd", "abcd", "XXYZ", "XYZ", "aacd"},
-		"too few machines keep running":   {"abcd", "abcd", "XXXX", "X", "aacd"},
-		"and stay as they are":            {"aacd", "abcd", "XXXX", "X", "aacd"},
-		"a newcomer":                      {"bcd", "bcda", "XYZX", "XYZ", "bcdb"},
-		"one is back from a reboot":       {"aaade", "abcde", "XWXYZ", "WYZ", "aaade"},
-		"nobody has answered since":       {"aaade", "abcde", "XWXYZ", "", "aaade"},
-		"one has moved away":              {"aaade", "abcde", "XWXYZ", "WXYZ", "abade"},
-		"the first has moved away":        {"aaade", "abcde", "WXXYZ", "WXYZ", "abbde"},
-		"two have left a dead machine":    {"aaade", "abcde", "XVWYZ", "VWYZ", "aacde"},
-		"an operator names one elsewhere": {"aaade", "abcde", "X-XYZ", "", "abade"},
-		"one has moved to another's":      {"aaccef", "abcdef", "XYYYZW", "", "acccef"},
-		"and its old machine is dead":     {"aacce", "abcde", "XYYYZ", "YZ", "accce"},
-		"a move leaves too few machines":  {"bac", "abc", "XXY", "XY", "bac"},
-		"one name on one machine":         {"abc", "bbc", "XXY", "XY", "bbc"},
-		"a rebuild has yet to hear one":   {"aacd", ".bcd", "-XYZ", "XYZ", "acd"},
+		"a new cluster":                    {"", "abcde", "XXYYZ", "", "aacce"},
+		"a new cluster on one machine":     {"", "abc", "XXX", "", "aaa"},
+		"named hosts":                      {"abcd", "abcd", "----", "", "abcd"},
+		"one name on two machines":         {"aacd", "aacd", "WXYZ", "WXYZ", "aacd"},
+		"half way through an upgrade":      {"aacd", "aacd", "X-Y-", "XY", "aacd"},
+		"the end of an upgrade":            {"abcd", "abcd", "XXYZ", "XYZ", "aacd"},
+		"one machine is left":              {"abcd", "abcd", "XXXX", "X", "aaaa"},
+		"an earlier release kept it apart": {"aacd", "abcd", "XXXX", "X", "aaaa"},
+		"a newcomer":                       {"bcd", "bcda", "XYZX", "XYZ", "bcdb"},
+		"one is back from a reboot":        {"aaade", "abcde", "XWXYZ", "WYZ", "aaade"},
+		"nobody has answered since":        {"aaade", "abcde", "XWXYZ", "", "aaade"},
+		"one has moved away":               {"aaade", "abcde", "XWXYZ", "WXYZ", "abade"},
+		"the first has moved away":         {"aaade", "abcde", "WXXYZ", "WXYZ", "abbde"},
+		"two have left a dead machine":     {"aaade", "abcde", "XVWYZ", "VWYZ", "aacde"},
+		"an operator names one elsewhere":  {"aaade", "abcde", "X-XYZ", "", "abade"},
+		"one has moved to another's":       {"aaccef", "abcdef", "XYYYZW", "", "acccef"},
+		"and its old machine is dead":      {"aacce", "abcde", "XYYYZ", "YZ", "accce"},
+		"a move leaves too few machines":   {"bac", "abc", "XXY", "XY", "bbc"},
+		"one name on one machine":          {"abc", "bbc", "XXY", "XY", "bbc"},
+		"a rebuild has yet to hear one":    {"aacd", ".bcd", "-XYZ", "XYZ", "acd"},
 	} {
 		layout, machines := Layout{Groups: make([]Group, 1)}, Machines{map[shard.NodeID]shard.MachineID{}, map[shard.MachineID]bool{}}
 		var registered []Node
@@ -87,50 +87,13 @@ func onMachines(fleet []Node, letters string) Machines {
 func TestGroupsOnTwoOfFourMachinesAreFormedAnew(t *testing.T) {
 	fleet := planFleet(8, 1, 1)
 	m := newModel(t, Spec{Shards: 4, Followers: 1}, fleet)
-	m.layout.Level = shard.Level3
 	m.admit(m.layout.SettleHosts(fleet, onMachines(fleet, "WXWXYZYZ"))...)
 	m.requireThreeDisks(false)
 	for id, members := range m.members { // Each primary drops the member that shares its host.
 		m.members[id] = slices.CompactFunc(members, m.layout.SameHost)
 	}
-	m.setLevel(shard.Level4)
 	m.requireWrites()
 	m.requireThreeDisks(true)
-}
-
-func TestContainersOnOneMachineStayApartUntilNewMachinesHaveCopies(t *testing.T) {
-	fleet := planFleet(5, 1, 1)
-	m, machines := newModel(t, Spec{Shards: 2}, fleet[:3]), onMachines(fleet, "XXXYZ")
-	m.setLevel(shard.Level3)
-	for _, c := range []struct{ copies, hosts, holdouts int }{{3, 3, 3}, {4, 2, 0}, {5, 1, 0}} {
-		m.onDisk = func(node shard.NodeID, _ shard.ID) bool { return node <= fleet[c.copies-1].ID }
-		for range enoughRounds {
-			m.admit(m.layout.SettleHosts(fleet, machines)...)
-			m.round()
-		}
-		hosts, holdouts := countHosts(m.layout.Nodes[:3]), m.layout.OnOneMachine(machines.Of)
-		if hosts != c.hosts || len(holdouts) != c.holdouts {
-			t.Errorf("%+v: the first machine is %d hosts, and %v hold the level back", c, hosts, holdouts)
-		}
-	}
-}
-
-func TestAHurriedNewcomerIsNoSecondMachineUntilItServes(t *testing.T) {
-	fleet := planFleet(4, 1, 1)
-	m, of := newModel(t, Spec{Shards: 2}, fleet[:3]), onMachines(fleet, "XXXY").Of
-	m.setLevel(shard.Level3)
-	m.dead["n0"], m.silence = true, absentAfter
-	m.onDisk = func(node shard.NodeID, _ shard.ID) bool { return node != "n3" }
-	m.admit(fleet...)
-	m.rest()
-	clear(m.dead)
-	if m.rest(); len(m.layout.OnOneMachine(of)) > 0 || !m.layout.ServedFromOneMachine(of, m) {
-		t.Errorf("n3 should be hurried, and not count yet: %+v", m.layout)
-	}
-	m.onDisk = nil
-	if m.rest(); m.layout.ServedFromOneMachine(of, m) {
-		t.Errorf("n3 should count: %+v", m.layout)
-	}
 }
 
 // yard is some containers, the machines that they run on, and the hosts that a planner has given them.
@@ -147,9 +110,6 @@ func (y *yard) settle(dead shard.MachineID) {
 	for round := 0; ; round++ {
 		next, changed := Admit(y.layout, y.layout.SettleHosts(y.registered, Machines{y.machines, running})...)
 		y.layout = next
-		if slices.ContainsFunc(next.Groups, func(g Group) bool { return next.Hosts(g.Nodes) < shard.FullSet }) {
-			y.t.Fatalf("one of %v has too few hosts: %v on %v", next.Groups, next.Nodes, y.machines)
-		}
 		if round > 0 && !changed {
 			return
 		} else if round > 10 {
@@ -161,7 +121,6 @@ func (y *yard) settle(dead shard.MachineID) {
 	}
 }
 
-// requireTrueHosts allows anything in a group with too few machines.
 func (y *yard) requireTrueHosts(group []shard.NodeID) {
 	hosts, split := map[shard.MachineID]string{}, false
 	for _, id := range group {
@@ -169,12 +128,12 @@ func (y *yard) requireTrueHosts(group []shard.NodeID) {
 		split = split || hosts[machine] != "" && hosts[machine] != y.layout.HostOf(id)
 		hosts[machine] = y.layout.HostOf(id)
 	}
-	if len(hosts) >= shard.FullSet && (split || y.layout.Hosts(group) != len(hosts)) {
+	if split || y.layout.Hosts(group) != len(hosts) {
 		y.t.Fatalf("the hosts of %v are not their machines: %v on %v", group, y.layout.Nodes, y.machines)
 	}
 }
 
-func TestMovesOfContainersKeepEachMachineOneHostAndEachGroupOnThree(t *testing.T) {
+func TestMovesOfContainersKeepEachMachineOneHost(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		count := rapid.IntRange(shard.FullSet, 9).Draw(t, "containers")
 		y := yard{t: t, machines: map[shard.NodeID]shard.MachineID{}}

@@ -9,14 +9,9 @@ import (
 )
 
 func TestANodeThatNeverCatchesUpIsDrained(t *testing.T) {
-	testLaggardIsDrained(t, shard.Level3, 4)
-	testLaggardIsDrained(t, shard.NewestLevel, 5) // The move needs four hosts without it.
-}
-
-func testLaggardIsDrained(t *testing.T, level shard.Level, groupSize int) {
+	const groupSize = 5 // The move needs four hosts without it.
 	fleet := planFleet(2*groupSize, 1, 1)
 	m := newModel(t, Spec{Shards: 2, Followers: groupSize - shard.FullSet}, fleet[:groupSize])
-	m.setLevel(level)
 	m.laggard, m.size = "n7", 10<<30
 	m.admit(fleet...)
 	m.quiet = time.Hour // Too little for this much data.

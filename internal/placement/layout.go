@@ -66,7 +66,7 @@ type Home struct {
 	// Nothing has failed, so it need not wait for calm.
 	Ordered bool `json:"ordered,omitempty"`
 	// Unfilled has the keepers that have yet to serve the shard, although they are not Arriving or have a planned seat:
-	// hurried newcomers, the nodes of a united group, and those that missed a move. It needs level 4, and so does Held.
+	// hurried newcomers, the nodes of a united group, and those that missed a move.
 	Unfilled []shard.NodeID `json:"unfilled,omitempty"`
 	Held     Held           `json:"held,omitzero"`
 }

@@ -119,9 +119,6 @@ func (l *Layout) hasSecondRegion() bool {
 // carryNeeds ends every change that is no operator's order. No need falls by such a
 // change, and none rises until enough copies serve at once to meet it. Without facts, none serves.
 func (l *Layout) carryNeeds(old *Layout, facts Facts) {
-	if l.Level < shard.Level4 {
-		return
-	}
 	change := Diff(old, l)
 	everyShard := change.Regroups() || change.Orders != nil
 	for id := range shard.ID(l.Shards()) {

@@ -1,8 +1,6 @@
 package placement
 
 import (
-	"encoding/json"
-	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -10,10 +8,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
-
-func (m *model) setLevel(level shard.Level) {
-	m.layout.Levels = shard.Levels{Level: level, Needs: level}
-}
 
 func (m *model) split() {
 	_ = m.edit(func(l *Layout) error { l.Split(); return nil })
@@ -152,19 +146,6 @@ func TestNoLaggardIsDrainedThatIsAFourthHost(t *testing.T) {
 	if m.rest(); len(m.layout.States) > 0 {
 		t.Errorf("the states are %v", m.layout.States)
 	}
-}
-
-func TestALayoutBelowLevel4HoldsNoNeed(t *testing.T) {
-	m := newModel(t, Spec{Shards: 2}, hostsIn("r0", "a", "b", "c"))
-	m.setLevel(shard.Level3)
-	m.watch = func(_, after *Layout) {
-		if encoded, _ := json.Marshal(after); regexp.MustCompile("unfilled|held|splitting").Match(encoded) {
-			t.Fatalf("an older planner would drop part of %s", encoded)
-		}
-	}
-	m.dead["c"] = true
-	m.admit(nodeIn("r0", "d"))
-	m.split()
 }
 
 // Half way through the change, the three machines have four names.

@@ -33,20 +33,20 @@ type Orders struct {
 	Newcomers map[shard.NodeID]bool `json:"newcomers,omitempty"`
 	// Full has the nodes whose disks are nearly full, or too full for what the planner would give them.
 	Full map[shard.NodeID]bool `json:"full,omitempty"`
-	// RegionHomes gives runs of slots a region for their primaries. It needs level 2.
+	// RegionHomes gives runs of slots a region for their primaries.
 	RegionHomes shard.Homes `json:"region_homes,omitempty"`
-	// ProposedHomes have their names and slots, but give no tags yet. They need level 3.
+	// ProposedHomes have their names and slots, but give no tags yet.
 	ProposedHomes shard.Homes `json:"proposed_homes,omitempty"`
 	// Retagged counts the restores that have replaced homes of the empty cluster. Nothing else may change a tag.
 	Retagged int `json:"retagged,omitempty"`
 	// HomeWeights has the weights by which the groups were last shared out among those homes. A home
 	// without one weighs as much as it has shards. It is never changed in place.
 	HomeWeights map[shard.Region]float64 `json:"home_weights,omitempty"`
-	// Splitting says that an operator has ordered groups of three, and that they have yet to come to rest. It needs level 4.
+	// Splitting says that an operator has ordered groups of three, and that they have yet to come to rest.
 	Splitting bool `json:"splitting,omitempty"`
 	// Basis is the version that an unfinished rebuild of the control store began from. See Layout.Recency.
 	Basis shard.LayoutVersion `json:"basis,omitempty"`
-	// Levels are zero at level 1. A new field of a Layout must stay zero until its level, since older programs drop it.
+	// A new field of a Layout must stay zero until its level, since older programs drop it.
 	shard.Levels
 }
 

@@ -34,7 +34,6 @@ func TestAnyDeathsAreMended(t *testing.T) {
 			Shards: rapid.IntRange(1, 10).Draw(t, "shards"), Followers: rapid.IntRange(0, min(3, known-3)).Draw(t, "followers"),
 			SyncSets: rapid.IntRange(1, 2).Draw(t, "sets"), LocalSync: rapid.IntRange(0, 4).Draw(t, "local") == 4,
 		}, fleet[:known])
-		m.drawLevel(t)
 		for range rapid.IntRange(1, 12).Draw(t, "events") {
 			node, policy := fleet[rapid.IntRange(0, known-1).Draw(t, "node")].ID, m.layout.Policy
 			switch rapid.SampledFrom([]string{"die", "die", "grow", "remove", "drain", "undrain", "return", "followers", "time"}).Draw(t, "event") {
@@ -217,7 +216,6 @@ func TestEvenGrowthGivesEveryGroupThreeRegions(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		fleet := planFleet(3*rapid.IntRange(2, 7).Draw(t, "each"), 3, 1)
 		m := newModel(t, Spec{Shards: 10}, fleet[:3])
-		m.drawLevel(t)
 		for _, n := range rapid.Permutation(fleet[3:]).Draw(t, "order") {
 			m.admit(n)
 			m.settle()
@@ -228,10 +226,8 @@ func TestEvenGrowthGivesEveryGroupThreeRegions(t *testing.T) {
 				t.Fatalf("the groups of %d are %+v", size, m.layout.Groups)
 			}
 		}
-		if m.layout.Level >= shard.Level4 {
-			require(4) // The first group has had a fourth host.
-			m.split()
-		}
+		require(4) // The first group has had a fourth host.
+		m.split()
 		require(3)
 	})
 }

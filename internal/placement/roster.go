@@ -319,7 +319,7 @@ func (r *roster) mayTransfer(n Node, from, to *team) bool {
 	case r.LocalSync:
 	case !to.empty && !to.lame() && !sameRegion(to.nodes) && sturdy(from.nodes) && !from.live.sturdyWithout(n):
 		return false
-	case r.mendsFrailty() && !to.empty && to.steadiedBy(n) && frail(r.withResting(to)) && from.live.sturdyWithout(n),
+	case !to.empty && to.steadiedBy(n) && frail(r.withResting(to)) && from.live.sturdyWithout(n),
 		!to.empty && !to.cramped() && to.widenedBy(n) && (from.live.regions[n.Region] > 1 || to.stranded()):
 		worthwhile = true
 	case from.regions[n.Region] == 1 && len(from.regions) <= enoughRegions:

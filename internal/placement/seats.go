@@ -90,7 +90,7 @@ func (l *Layout) reseat(facts Facts) {
 			return slices.ContainsFunc(s.shards, func(id shard.ID) bool { return homes[id].Region == wanted })
 		}
 		// A set that has none of the home's shards may be given one in the next round.
-		homed := hasHome(set) || l.Level >= shard.Level4 && slices.ContainsFunc(groups[set.Group], hasHome)
+		homed := hasHome(set) || slices.ContainsFunc(groups[set.Group], hasHome)
 		choose := func(ids []shard.ID) (nodes []Node, region shard.Region, members []shard.NodeID) {
 			if nodes = l.eligible(facts, set.Group, ids, seated); urgent {
 				nodes = l.withStandIns(facts, set.Group, nodes, seated)

@@ -64,7 +64,7 @@ func (e Effect) Under(tag []byte) bool {
 //
 // The hash is little-endian, other numbers are varints, and bytes follow their
 // length. The hash is the XXH3 of all that follows it, seeded with the previous
-// entry's hash. Releases before Level3 pass over a date.
+// entry's hash.
 type Entry struct {
 	Point
 	raw []byte

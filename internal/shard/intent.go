@@ -16,7 +16,7 @@ type Intent struct {
 	// Roster has the witnesses of the proposed config, if some may be new. It outlasts the epoch, so
 	// that a node which misses that layout can still tell a rebuild of the control store who they are.
 	Roster Roster `json:"roster,omitzero"`
-	Plans  Plans  `json:"plans,omitempty"` // From Level4 on.
+	Plans  Plans  `json:"plans,omitempty"`
 }
 
 // Roster is a shard's holders in one layout.

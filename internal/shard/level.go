@@ -6,9 +6,9 @@ type Level uint16
 
 // The levels. A release that adds any such thing adds one level.
 const (
-	Level1 Level = iota + 1 // Release 3b92399. It knows no levels, so it is stored and sent as zero.
-	Level2                  // Homes, shared rounds and shipped files.
-	Level3                  // Release c8817e44. Collections and notifications.
+	Level1 Level = iota + 1 // Release 3b92399 and those before it. It is stored as zero.
+	Level2                  // Builds between that release and the next.
+	Level3                  // Release c8817e44.
 	Level4                  // Release 6e8a7280. Stricter rules for hosts, proofs and gateways.
 	Level5                  // This release.
 
@@ -25,6 +25,9 @@ type Levels struct {
 	// Needs is what a program must support to take part. It rises once all of them do.
 	Needs Level `json:"needs_level,omitempty"`
 }
+
+// OldestLevels is what a new cluster has at least, and what an older one is raised to before it serves.
+var OldestLevels = Levels{Level: OldestLevel, Needs: OldestLevel}
 
 // Max returns the higher of each number.
 func (l Levels) Max(other Levels) Levels {

@@ -7,7 +7,7 @@ import (
 )
 
 // OpPublish logs Value as a message on the channel Key, which is sharded if Number is not zero.
-// It changes no key, takes no condition, and needs Level3. Result: 1.
+// It changes no key, and takes no condition. Result: 1.
 const OpPublish OpKind = 32
 
 // The effects that hold a message. They change no state, so Entry.Effects leaves them out.

@@ -14,7 +14,7 @@ const (
 	OpCheck                       // Only tests the condition; see also Unchanged and command.TimeRange. Result: 1.
 	OpDeleteTag                   // Deletes every key whose tag is Key. Takes no condition. Result: 1.
 	// OpCommand runs the Command in Value, whose first key is Key. Result: its reply, if that is an
-	// integer. Any other is among the outcome's Replies. It needs Level3, as do the next two.
+	// integer. Any other is among the outcome's Replies.
 	OpCommand
 	// OpRead has the key's row as its reply, with the value only if Number is 1; see command.RowIn. Result: the time of day.
 	OpRead
@@ -29,7 +29,6 @@ const (
 	Always    Condition = iota
 	IfVersion           // The key's version is Op.Version. Zero means "absent".
 	IfExists
-	// These two and all that follow need Level3.
 	IfString // The key exists, and holds one.
 	IfNoCollection
 	// These test the expiry of a key that exists. No expiry counts as later than any.
@@ -38,7 +37,7 @@ const (
 	IfExtends          // The op's expiry is later than the key's.
 	IfShortens         // It is sooner.
 	IfShortensExpiring // It is sooner, and the key has one.
-	// IfStillAbsent is Unchanged for a key that was absent at the position in Op.Version. It needs Level4.
+	// IfStillAbsent is Unchanged for a key that was absent at the position in Op.Version.
 	IfStillAbsent
 )
 
@@ -81,7 +80,7 @@ func Unchanged(key []byte, version, readAt Position) Op {
 const ownChange = 1
 
 // SetApart marks the first OpCommand among the ops of one caller's write, which is to share an entry with others. The changes
-// before it then stay in the log, for feeds to show. A primary from before Level4 ignores that.
+// before it then stay in the log, for feeds to show.
 func SetApart(ops []Op) {
 	if i := slices.IndexFunc(ops, func(op Op) bool { return op.Kind == OpCommand }); i >= 0 {
 		ops[i].Number = ownChange
@@ -124,7 +123,7 @@ type Write struct {
 	Urgent bool
 	// StartBy, if not zero, is the request's deadline on the primary's clock, with the time that that has lost (W4). It is not sent.
 	StartBy Instant
-	// Postmark is sent beside each attempt, from Level4 on.
+	// Postmark is sent beside each attempt.
 	Postmark Postmark
 	Ops      []Op
 	// Parts, if set, make this a series: several writes to one shard that take

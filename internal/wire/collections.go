@@ -63,9 +63,6 @@ func (r *Response) hasCollections() bool {
 // ErrWrongType is worded as in Redis, because clients match on it.
 var ErrWrongType = Refuse(WrongType, "Operation against a key holding the wrong kind of value")
 
-// ErrNoCollections refuses them during an upgrade.
-var ErrNoCollections = Refuse(Invalid, "hashes, sets and sorted sets need feature level %d; `cascade status` says what the cluster waits for", shard.Level3)
-
 func (r *Request) checkQueries() *Refusal {
 	size := 0
 	for i, query := range r.Queries {

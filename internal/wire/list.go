@@ -2,7 +2,7 @@ package wire
 
 import "github.com/cascade-kv/cascade/internal/shard"
 
-// List reads one page of a shard's keys as Listing says, under After and MaxAge. It needs shard.Level3.
+// List reads one page of a shard's keys as Listing says, under After and MaxAge.
 // The answer has Rows with only their Key and ExpiresAt, their Count, a Position that none is newer than,
 // and in Document the next page's From, which is empty after the last.
 const List Verb = 32

@@ -2,7 +2,7 @@ package wire
 
 import "github.com/cascade-kv/cascade/internal/shard"
 
-// Listen is Follow for the messages on the channels of Interest. It needs shard.Level3. Its Entries hold nothing else.
+// Listen is Follow for the messages on the channels of Interest. Its Entries hold nothing else.
 // It waits for a message only if the Interest is unchanged. A node that does not know the Interest's Base answers Conflict.
 // With no Listener, it only returns a Position that meets After and MaxAge.
 const Listen Verb = 33

@@ -59,18 +59,18 @@ const (
 	// Reach asks a node how the writes that it forwards to Shard fare. It answers at once, with
 	// its Outlook and the newest Config that it knows.
 	Reach
-	// Holdouts returns what keeps the feature level from rising, as a JSON list of Holdout in Document. It is of version 4.
+	// Holdouts returns what keeps the feature level from rising, as a JSON list of Holdout in Document.
 	Holdouts
 	// AdoptHomes asks a holder of Shard, which a restore must have locked, to give the cluster Homes. It needs the admin
-	// token, and level 3 for new homes. It returns the version of a layout that has them, as JSON in Document.
+	// token. It returns the version of a layout that has them, as JSON in Document.
 	AdoptHomes
 	// ReviseAfresh is Revise for a gateway, which first brings its own layout up to a node's.
 	ReviseAfresh
 	// Cut asks the primary of several shards for their commit positions at one instant after the request's arrival. Keys
-	// has a key of each shard, and the answer's Parts a position for each. Any other node refuses. It needs feature level 3.
+	// has a key of each shard, and the answer's Parts a position for each. Any other node refuses.
 	Cut
 	// WeighGroup has a node ask its group to Weigh, and returns the Pulses of those that answer as JSON in Document.
-	// It needs the admin token and feature level 3.
+	// It needs the admin token.
 	WeighGroup
 )
 
@@ -89,7 +89,7 @@ type Request struct {
 	Version shard.LayoutVersion
 	Homes   shard.Homes
 	// Queries has, for the first keys of a Get, a Command that only reads or else nothing. A query's further keys
-	// are the next of Keys. Its reply comes as the Value of its first key's row. They need shard.Level3.
+	// are the next of Keys. Its reply comes as the Value of its first key's row.
 	Queries []shard.Command
 	// Listing is for List, and Interest for Listen.
 	Listing  *Listing
@@ -105,7 +105,7 @@ type Request struct {
 	// Forward, if not zero, asks the node to pass a write on to the primary. It is the
 	// newest reading of the node's clock that Deadline rests on.
 	Forward shard.Instant
-	// Late tells a forwarder that the caller has already waited for over a second. It needs shard.Level2.
+	// Late tells a forwarder that the caller has already waited for over a second.
 	Late bool
 	// Values is for Trace.
 	Values bool

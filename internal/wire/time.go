@@ -27,5 +27,5 @@ func (r *Refusal) ComesFromTie() bool {
 	return (r.Code == Overloaded || r.Code == Stale) && strings.Contains(r.Reason, TwoClocks)
 }
 
-// AgreedTime returns the cluster's time of day in Wall, or is refused if that may rest on one wrong clock. It needs shard.Level4.
+// AgreedTime returns the cluster's time of day in Wall, or is refused if that may rest on one wrong clock.
 const AgreedTime Verb = 41

@@ -48,7 +48,7 @@ func AppendForward(frame []byte, reading shard.Instant) []byte {
 // AppendLate makes the next request in a frame Late. It follows the Forward.
 func AppendLate(frame []byte) []byte { return append(frame, 0, lateTag) }
 
-// AppendPostmark gives the next write in a frame its Postmark. It follows all other prefixes, and needs shard.Level4.
+// AppendPostmark gives the next write in a frame its Postmark. It follows all other prefixes.
 func AppendPostmark(frame []byte, mark shard.Postmark) []byte {
 	c := codec{buf: append(frame, 0, postmarkTag)}
 	c.postmark(&mark)

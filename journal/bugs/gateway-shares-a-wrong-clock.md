@@ -1,6 +1,6 @@
 # A gateway that shared a node's wrong clock gave a wrong `TTL`
 
-Status: fixed, but [not below feature level 4](gateway-trusts-a-shared-clock-below-level-4.md). [A primary that does not answer](gateway-in-doubt-guesses-the-time.md) took a later fix.
+Status: fixed, at first [not below feature level 4](gateway-trusts-a-shared-clock-below-level-4.md). [A primary that does not answer](gateway-in-doubt-guesses-the-time.md) took a later fix.
 
 **Found by** a reading of [the fix for a gateway's time](gateway-takes-one-wrong-clock.md), of which it was what is left, and then shown with real nodes.
 

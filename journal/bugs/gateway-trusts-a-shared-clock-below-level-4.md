@@ -1,6 +1,6 @@
 # Below feature level 4, a gateway that shares a node's wrong clock gives a wrong `TTL`
 
-Status: open.
+Status: fixed.
 
 **Found by** the tester of [the fix for level 4](gateway-shares-a-wrong-clock.md), on real processes that were held at level 3.
 
@@ -8,6 +8,6 @@ Status: open.
 
 **Cause.** The gateway asks for an agreed time only from level 4. Before that it checks a node's time against its own clock alone.
 
-**No fix has been tried.** It could always ask the primary below level 4. That takes a write, so `TTL` would be refused in each failover, and for good with a read-only token, until the level rises. Or it could ask those nodes that are new enough.
+**Fix.** [No cluster serves below level 4](../one-level.md), so a gateway always asks for an agreed time, and the check against its own clock is deleted.
 
-**Test.** `TestAGatewayDoubtsATimeThatOnlyItsOwnMachineHasShown` is expected to fail. It checks the gateway's rule, with no nodes.
+**Test.** `TestAGatewayDoubtsATimeThatOnlyItsOwnMachineHasShown` checks the gateway's rule, with no nodes.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** [What is left below level 4](gateway-trusts-a-shared-clock-below-level-4.md) lasts until then too. A gateway that starts at level 4 still doubts the time until a node has confirmed it.
 
-**Test.** `TestARiseOfTheLevelRaisesNoDoubtUntilANodeHasBeenAsked`.
+**Test.** None is left, since [no cluster serves below level 4](../one-level.md) any more.

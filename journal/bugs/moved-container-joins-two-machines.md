@@ -16,4 +16,4 @@ A group takes all its new hosts at once if they are three. Only a name that was 
 
 **Cost.** While a machine that is kept as several hosts reboots, its nodes can change hosts. `cascade status` already warns of such a machine.
 
-**Test.** `TestMovesOfContainersKeepEachMachineOneHostAndEachGroupOnThree`, and four cases of `TestNodesOfOneMachineGetOneHost`.
+**Test.** `TestMovesOfContainersKeepEachMachineOneHost`, and four cases of `TestNodesOfOneMachineGetOneHost`.

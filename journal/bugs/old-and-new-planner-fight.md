@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A cluster that is held at level 1 goes without those two repairs, as it did before its upgrade began.
 
-**Test.** `TestFrailGroupsAreLeftAloneWhileAPlannerOfLevel1MayRun` in `internal/placement`, and `TestNoHostsAreJoinedBesideAPlannerThatWouldPartThem` in `internal/cluster/control`.
+**Test.** None is left, since [no planner of level 1 runs beside this one](../one-level.md) any more.

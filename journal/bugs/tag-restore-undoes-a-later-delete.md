@@ -15,4 +15,4 @@ Readers can see the key in between, and it stays if the command is killed just t
 
 **Cost.** If the nodes have trimmed their logs since the list, the command must be run again.
 
-**Test.** `TestPuttingATagBackUndoesNoDeleteThatFollowedItsList`, `TestADeleteAfterTheSearchOfATagsLogFailsTheWrite` and `TestBelowLevel4ADeleteAfterTheSearchOfATagsLogIsMadeAgain`.
+**Test.** `TestPuttingATagBackUndoesNoDeleteThatFollowedItsList` and `TestADeleteAfterTheSearchOfATagsLogFailsTheWrite`.

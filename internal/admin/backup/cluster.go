@@ -81,14 +81,3 @@ func report(w io.Writer, line func() string) (stop func()) {
 	}()
 	return func() { close(quit); <-done }
 }
-
-// requireLevel3 refuses a cluster that cannot yet take something.
-func (c *Cluster) requireLevel3(ctx context.Context, what string) error {
-	const needed = shard.Level3
-	if level, result := c.router.Level(ctx, route.Plan{}); result.Err != nil {
-		return result.Err
-	} else if level < needed {
-		return fmt.Errorf(`%s, which need feature level %d; "cascade status" says what holds it back`, what, needed)
-	}
-	return nil
-}

@@ -66,9 +66,6 @@ func (a *Archiver) start(ctx context.Context, store depot.Store) (err error) {
 	if denied := a.router.Do(ctx, &wire.Request{Verb: wire.Follow, MaxAge: shard.MaxAge}, route.Plan{}).Err; denied != nil && isDenial(denied) {
 		return denied
 	}
-	if err := a.requireLevel3(ctx, "the backup has dated entries"); err != nil {
-		return err
-	}
 	if a.archive, err = a.openArchive(ctx, store); err != nil {
 		return err
 	}

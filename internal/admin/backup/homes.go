@@ -73,11 +73,6 @@ func (c *Cluster) checkHomes(ctx context.Context, m *Manifest) error {
 	if len(m.Homes) == 0 {
 		return nil
 	}
-	if !c.router.Layout().RegionHomes.Keeps(m.Homes) {
-		if err := c.requireLevel3(ctx, "the backup has homes"); err != nil {
-			return err
-		}
-	}
 	own := c.router.Layout().AllHomes()
 	replaced := func(h shard.Home) bool {
 		return slices.ContainsFunc(m.Homes, h.Clashes) && !m.Homes.Keeps(shard.Homes{h})

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -41,10 +40,6 @@ func (c *Cluster) ImportAgain(ctx context.Context, r io.Reader, first Line) (Loa
 }
 
 func (c *Cluster) importLines(ctx context.Context, r io.Reader, first Line, again bool) (Loaded, error) {
-	takesCollections := sync.OnceValue(func() error { return c.requireLevel3(ctx, "the input has collections") })
-	if file, ok := r.(io.ReaderAt); ok && c.router.Layout().Level < shard.Level3 && hasCollection(ctx, file, first) && takesCollections() != nil {
-		return Loaded{Through: first - 1}, takesCollections()
-	}
 	var through atomic.Int64
 	through.Store(int64(first - 1))
 	defer report(c.progress, func() string { return fmt.Sprintf("stored through line %d", through.Load()) })()
@@ -59,7 +54,7 @@ func (c *Cluster) importLines(ctx context.Context, r io.Reader, first Line, agai
 				return nil
 			}
 			if err == nil {
-				if err = checkImported(row, takesCollections); err == nil {
+				if err = checkImported(row); err == nil {
 					return emit(row, line)
 				}
 			} else if homes := parseHomes(text); homes != nil {
@@ -81,17 +76,6 @@ func (c *Cluster) importLines(ctx context.Context, r io.Reader, first Line, agai
 	})
 }
 
-// hasCollection looks through a file before any of it is stored. It finds none in a pipe, which cannot be read twice.
-func hasCollection(ctx context.Context, file io.ReaderAt, first Line) (found bool) {
-	lookAhead(file, first, func(row item, _ Line) error {
-		if found = row.Type.IsCollection(); found {
-			return io.EOF
-		}
-		return ctx.Err()
-	})
-	return found
-}
-
 // lookAhead visits a file's rows from line first on, up to a bad line. The import itself reports that, and gets no further.
 func lookAhead(file io.ReaderAt, first Line, visit emitter) {
 	_, _ = scanLines(textfile.NewReader(io.NewSectionReader(file, 0, math.MaxInt64)), func(text []byte, line Line) error {
@@ -108,12 +92,9 @@ func lookAhead(file io.ReaderAt, first Line, visit emitter) {
 	})
 }
 
-func checkImported(row item, takesCollections func() error) error {
+func checkImported(row item) error {
 	if shard.Reserved(row.Key) {
 		return fmt.Errorf("the key %.100q belongs to a restore, which had not finished when this was exported", row.Key)
-	}
-	if row.Type.IsCollection() && takesCollections() != nil {
-		return takesCollections()
 	}
 	return checkExpiryUnit(row.ExpiresAt)
 }

@@ -120,9 +120,6 @@ func TestAnImportLooksAheadPastALineOfHomes(t *testing.T) {
 {"type":"homes","homes":[{"name":"eu"}]}
 {"key":"k","value":"v"}
 `)
-	if !hasCollection(t.Context(), file, 1) {
-		t.Error("it finds no collection")
-	}
 	if !holdbackFor(t.Context(), file, false).mayBeReplaced([]byte("k"), 2, 0) {
 		t.Error("it finds no line that replaces the key")
 	}

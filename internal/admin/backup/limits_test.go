@@ -11,8 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/admin/depot"
-	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -30,28 +28,6 @@ func TestAnImportReplacesMoreThanOneWriteCanLookUp(t *testing.T) {
 	if _, err := c.Export(t.Context(), &lines); err != nil || strings.Count(lines.String(), `"type":"set"`) != len(sets) {
 		t.Errorf("not every key is a set: %v", err)
 	}
-}
-
-func TestCollectionsAreRefusedInTimeBelowTheirLevel(t *testing.T) {
-	const lines = `{"key":"{u}a","value":"v"}
-{"key":"{u}b","type":"set","members":[{"name":"m"}]}
-{"key":"{u}c","value":"v"}`
-	c, dir := oneShard(t), t.TempDir()
-	_, err := c.Import(t.Context(), strings.NewReader(lines), 1)
-	must(t, err)
-	_, err = c.Backup(t.Context(), depot.Folder(dir), false)
-	must(t, err)
-	deleteTag(t, c, table{}, "u")
-	held := heldAt(t, c, shard.Level2)
-
-	_, err = held.PlanTag(t.Context(), folder(dir), "u")
-	wantError(t, err, "need feature level 3")
-	_, err = held.Import(t.Context(), strings.NewReader(lines), 1)
-	wantError(t, err, "need feature level 3")
-	exported(t, c).mustEqual(t, table{})
-	_, err = held.Import(t.Context(), io.MultiReader(strings.NewReader(lines)), 1) // As from a pipe.
-	wantError(t, err, "line 2: the input has collections")
-	exported(t, c).mustEqual(t, table{"{u}a": {value: "v"}})
 }
 
 func TestNoDonorWaitsWhileALargeCollectionIsWrittenOut(t *testing.T) {
@@ -88,13 +64,4 @@ func TestADonorThatFailedOnceIsTrustedAgain(t *testing.T) {
 			t.Errorf("it is asked last at first: %v, and an hour later: %v", atFirst, c.hasFailed("n0"))
 		}
 	})
-}
-
-// heldAt returns a client that takes a cluster to be at a lower level.
-func heldAt(t *testing.T, c *Cluster, level shard.Level) *Cluster {
-	layout := *c.router.Layout()
-	layout.Level, layout.Version = level, layout.Version+1000 // No node's layout replaces it.
-	held := New(route.New(&layout, route.Options{}), io.Discard)
-	t.Cleanup(func() { held.router.Close() })
-	return held
 }

@@ -61,11 +61,6 @@ func (r *restore) start(ctx context.Context, resume bool) error {
 	if err := r.checkHomes(ctx, r.manifest); err != nil {
 		return err
 	}
-	if r.manifest.hasCollections() {
-		if err := r.requireLevel3(ctx, "the backup has collections"); err != nil {
-			return err
-		}
-	}
 	if err := r.begin(ctx, resume); err != nil {
 		return err
 	}

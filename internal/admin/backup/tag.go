@@ -104,10 +104,7 @@ func (c *Cluster) PlanTag(ctx context.Context, from Origin, tag string) (*TagPla
 	}
 	p.listedAt = read.at.Position
 	p.compare(present.items, now)
-	if slices.ContainsFunc(slices.Concat(p.Added, p.Replaced), func(key string) bool { return p.wanted.items[key].Type.IsCollection() }) {
-		err = c.requireLevel3(ctx, "the backup has collections")
-	}
-	return p, err
+	return p, nil
 }
 
 func (p *TagPlan) compare(present map[string]item, now shard.WallTime) {

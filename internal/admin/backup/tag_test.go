@@ -8,7 +8,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/admin/depot"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -143,7 +142,6 @@ func TestPuttingATagBackUndoesNoDeleteThatFollowedItsList(t *testing.T) {
 
 func TestADeleteAfterTheSearchOfATagsLogFailsTheWrite(t *testing.T) {
 	c, key := oneShard(t), []byte("{u}gone")
-	awaitThat(t, "the level is the newest", func() bool { level, _ := c.router.Level(t.Context(), route.Plan{}); return level >= shard.Level4 })
 	w := tagWriter{cluster: c, tag: []byte("u"), written: map[string]bool{}}
 	ops, _ := w.guarded([]tagStep{{ops: []shard.Op{{Kind: shard.OpPut, Key: key}}}})
 	must(t, w.guardAbsent(t.Context(), ops))
@@ -152,31 +150,6 @@ func TestADeleteAfterTheSearchOfATagsLogFailsTheWrite(t *testing.T) {
 	if err := c.write(t.Context(), ops...); !conflicts(err) || len(ops) != 1 {
 		t.Errorf("%d ops ended with %v, want one and a conflict", len(ops), err)
 	}
-}
-
-func TestBelowLevel4ADeleteAfterTheSearchOfATagsLogIsMadeAgain(t *testing.T) {
-	c, gone, other := oneShard(t), []byte("{u}gone"), []byte("{u}other")
-	w := tagWriter{cluster: heldAt(t, c, shard.Level3), tag: []byte("u"), written: map[string]bool{}}
-	ops, _ := w.guarded([]tagStep{{ops: []shard.Op{{Kind: shard.OpPut, Key: gone}}}, {ops: []shard.Op{{Kind: shard.OpPut, Key: other, Value: []byte("v")}}}})
-	must(t, w.guardAbsent(t.Context(), ops))
-	put(t, c, string(gone))
-	must(t, c.write(t.Context(), shard.Op{Kind: shard.OpDelete, Key: gone}))
-	if err := w.commit(t.Context(), ops); !conflicts(err) {
-		t.Errorf("the write ended with %v, want a conflict", err)
-	}
-	exported(t, c).mustEqual(t, table{string(other): {value: "v"}})
-}
-
-func TestBelowLevel4ADeletionOfTheTagAfterTheSearchIsMadeAgain(t *testing.T) {
-	c := oneShard(t)
-	w := tagWriter{cluster: heldAt(t, c, shard.Level3), tag: []byte("u"), written: map[string]bool{}}
-	ops, _ := w.guarded([]tagStep{{ops: []shard.Op{{Kind: shard.OpPut, Key: []byte("{u}gone")}}}})
-	must(t, w.guardAbsent(t.Context(), ops))
-	must(t, c.write(t.Context(), shard.Op{Kind: shard.OpDeleteTag, Key: w.tag}))
-	if err := w.commit(t.Context(), ops); !conflicts(err) {
-		t.Errorf("the write ended with %v, want a conflict", err)
-	}
-	exported(t, c).mustEqual(t, table{})
 }
 
 // planOfOneAdd lists the return of a key that was deleted after a backup.

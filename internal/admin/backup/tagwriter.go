@@ -66,30 +66,14 @@ func (w *tagWriter) try(ctx context.Context, steps []tagStep) (fitted bool, _ er
 	return !isTooLarge(err) || len(steps) == 1, err
 }
 
-// commit makes a guarded write. Below level 4 no condition covers the moment after the search of the log.
-// So it searches that afterwards, and deletes again each key that was written and deleted in it.
+// commit makes a guarded write.
 func (w *tagWriter) commit(ctx context.Context, ops []shard.Op) error {
 	at, err := w.cluster.commit(ctx, ops)
 	w.touched = w.touched || !conflicts(err) && !isTooLarge(err)
-	if err != nil {
-		return err
+	if err == nil {
+		w.writes, w.last = w.writes+1, at
 	}
-	if w.writes, w.last = w.writes+1, at; !slices.ContainsFunc(ops, adds) {
-		return nil
-	}
-	if err := w.searchLog(ctx, at-1); err != nil {
-		return err
-	}
-	var verdict error
-	for _, op := range ops {
-		if adds(op) && w.changed(op.Key) {
-			if err := w.cluster.write(ctx, shard.Op{Kind: shard.OpDelete, Key: op.Key, If: shard.IfVersion, Version: at}); err != nil && !conflicts(err) {
-				return err
-			}
-			verdict = errHasExisted
-		}
-	}
-	return verdict
+	return err
 }
 
 // changed reports that the search of the log has found a write to a key, or a deletion of its tag.
@@ -127,7 +111,7 @@ func (w *tagWriter) guardAbsent(ctx context.Context, ops []shard.Op) error {
 		case !adds(op):
 		case w.changed(op.Key):
 			return errHasExisted
-		case w.cluster.router.Layout().Level >= shard.Level4:
+		default:
 			ops[i].If, ops[i].Version = shard.IfStillAbsent, w.searched
 		}
 	}

@@ -49,11 +49,7 @@ func (c *Cluster) AskTime(ctx context.Context) (shard.WallTime, error) { return 
 
 // askTime waits for a node whose time of day another host has confirmed. It returns one that is no earlier than that of the call.
 func (c *Cluster) askTime(ctx context.Context, id shard.ID) (shard.WallTime, error) {
-	verb := wire.AgreedTime
-	if c.router.Layout().Level < shard.Level4 {
-		verb = wire.Time
-	}
-	result := c.ask(ctx, &wire.Request{Verb: verb, Shard: id})
+	result := c.ask(ctx, &wire.Request{Verb: wire.AgreedTime, Shard: id})
 	if result.Err != nil {
 		return 0, result.Err
 	}

@@ -2,7 +2,6 @@ package migrate_test
 
 import (
 	"context"
-	"errors"
 	"io"
 	"os"
 	"os/exec"
@@ -138,17 +137,5 @@ func TestImportOfAFile(t *testing.T) {
 				t.Errorf("at %d the check misjudged %s: %v\n%s", now, key, err, &named)
 			}
 		}
-	}
-}
-
-func TestAClusterWithoutCollectionsIsRefusedBeforeTheFirstWrite(t *testing.T) {
-	o := migrate.Options{
-		Shards: 1, Progress: io.Discard, Keys: io.Discard, NoCollections: errors.New("no collections yet"),
-		Commit: func(context.Context, []shard.Op) (shard.Outcome, shard.Position, error) {
-			return shard.Outcome{}, 0, errors.New("it wrote")
-		},
-	}
-	if _, err := migrate.FromFile(t.Context(), sample, o); !errors.Is(err, o.NoCollections) {
-		t.Error(err)
 	}
 }

@@ -30,8 +30,6 @@ type Options struct {
 	Now    func() shard.WallTime // By the cluster's clock, which decides what has expired.
 	// AskTime reads that clock afresh, from a node that another host agrees with. Only FromServer calls it.
 	AskTime func(context.Context) (shard.WallTime, error)
-	// NoCollections says why the cluster cannot hold any yet, or is nil.
-	NoCollections error
 
 	Database rdb.Database // The one to copy.
 	Progress io.Writer    // Gets a line a second.
@@ -55,7 +53,7 @@ type job struct {
 	generations generations
 	cutsOver    bool // The sources' writers must have stopped by the end.
 
-	tested, compared *meeting // After the snapshots' checksums, and within the last check.
+	compared *meeting // Within the last check.
 
 	loading                                  atomic.Int64 // Sources that have yet to finish their snapshot.
 	found, read, checked, expired, libraries atomic.Int64
@@ -65,7 +63,7 @@ type job struct {
 func newJob(o Options, sources int) *job {
 	j := &job{Options: o, omissions: omissions{out: o.Keys, named: map[xxh3.Uint128]struct{}{}}}
 	j.generations.of = map[shard.ID]shard.Generation{}
-	j.tested, j.compared = newMeeting(sources), newMeeting(sources)
+	j.compared = newMeeting(sources)
 	j.loading.Store(int64(sources))
 	return j
 }
@@ -110,9 +108,6 @@ func FromFile(ctx context.Context, path string, o Options) (Result, error) {
 // FromServer imports a live server, or all of its cluster. With follow it goes on with the changes. The end of ctx
 // then asks for an orderly end, which takes all that the source had run by that time, unless a snapshot is still being copied.
 func FromServer(ctx context.Context, server Server, said Assurance, follow bool, o Options) (Result, error) {
-	if follow && o.NoCollections != nil {
-		return Result{}, fmt.Errorf("the source may store a collection while it is followed: %w", o.NoCollections)
-	}
 	primaries, err := server.findPrimaries(ctx)
 	if err != nil {
 		return Result{}, fmt.Errorf("%s: %w", server.Addr, err)
@@ -151,21 +146,9 @@ func FromServer(ctx context.Context, server Server, said Assurance, follow bool,
 	return j.result(), err
 }
 
-// test fails if a snapshot is damaged, or has keys that the cluster would refuse midway.
-func (j *job) test(ctx context.Context, snapshot *io.SectionReader) (rdb.Summary, error) {
-	summary, err := rdb.Check(snapshot)
-	switch {
-	case err != nil || j.NoCollections == nil:
-		return summary, err
-	case summary.Collections[j.Database] > 0:
-		return summary, j.NoCollections
-	}
-	return summary, j.tested.meet(ctx)
-}
-
 // copySnapshot tests a snapshot, stores its keys, and reads them all back.
 func (j *job) copySnapshot(ctx context.Context, snapshot *io.SectionReader, skew skew, owned slotSet, stored keySet) (rdb.Summary, error) {
-	summary, err := j.test(ctx, snapshot)
+	summary, err := rdb.Check(snapshot)
 	if err != nil {
 		return summary, err
 	}

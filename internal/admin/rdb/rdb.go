@@ -69,7 +69,6 @@ const (
 // Summary is what a snapshot holds.
 type Summary struct {
 	Keys, FunctionLibraries int64
-	Collections             map[Database]int64 // The hashes, sets and sorted sets among the keys. Only Check counts them.
 	// StreamDatabase is the one that the commands behind the snapshot go to, until they select another.
 	StreamDatabase Database
 	SavedAt        shard.WallTime // By its server's clock, or zero.
@@ -181,14 +180,8 @@ func (r *reader) end() error {
 
 // Check reads all of a snapshot, and tests its checksum if it has one.
 func Check(snapshot *io.SectionReader) (Summary, error) {
-	collections := map[Database]int64{}
-	sum, err := scan(snapshot, func(key *Key) error {
-		if key.Members != nil {
-			collections[key.Database]++
-		}
-		return nil
-	})
-	if sum.Collections = collections; err != nil {
+	sum, err := scan(snapshot, func(*Key) error { return nil })
+	if err != nil {
 		return sum, err
 	}
 	r := reader{in: bufio.NewReader(io.NewSectionReader(snapshot, 0, snapshot.Size())), left: snapshot.Size()}

@@ -47,7 +47,7 @@ func TestARebuildKeepsAHoldThatTheStoreForgot(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.Always(t, "rolled-back-store-drops-hold", "the hold is gone")
 	_, c := foundWithAnOldNode(t)
-	awaitLevels(t, c, shard.Levels{}, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
+	awaitLevels(t, c, shard.OldestLevels, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
 	_, err := c.HoldLevel(t.Context(), true)
 	must(t, err)
 	must(t, c.write(t.Context(), clientv3.OpDelete(heldKey)))

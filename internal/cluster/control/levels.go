@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -95,8 +97,6 @@ func (p *planner) allowedLevels(ctx context.Context, l *placement.Layout, known 
 	}
 	if next = advance(l.Levels, append(nodes, members...)); book.held {
 		next.Needs = l.Needs
-	} else if l.Needs < shard.Level4 && len(l.OnOneMachine(machinesOf(known))) > 0 {
-		next.Needs = min(next.Needs, shard.Level3)
 	}
 	return next, members, err
 }
@@ -130,7 +130,15 @@ func (s *steward) raiseLevel(ctx context.Context, known map[shard.NodeID]registr
 	if err := checkNeeds(levels.Needs); err != nil {
 		return err
 	}
-	if levels == old.Levels && old.Basis == 0 {
+	switch {
+	case levels.Level < shard.OldestLevel && levels.Needs >= shard.OldestLevel: // The way back is closed already.
+		levels.Level = shard.OldestLevel
+	case levels.Level < shard.OldestLevel:
+		if ready, err := s.readyForOldestLevel(ctx); err != nil || !ready {
+			return err
+		}
+		levels, when = shard.OldestLevels, append(when, missing(heldKey))
+	case levels == old.Levels && old.Basis == 0:
 		var err error
 		if levels, _, err = s.allowedLevels(ctx, old, known); err != nil {
 			return err
@@ -138,9 +146,6 @@ func (s *steward) raiseLevel(ctx context.Context, known map[shard.NodeID]registr
 		// This step closes the way back, and a registration outlasts a node that the new release has brought down.
 		if levels.Needs > old.Needs && !s.allRun(s.scout, levels.Needs) {
 			levels.Needs = old.Needs
-		}
-		if levels.Needs > old.Needs && old.Needs < shard.Level4 && old.ServedFromOneMachine(machinesOf(known), s.scout) {
-			levels.Needs = min(levels.Needs, shard.Level3)
 		}
 		if levels.Needs > old.Needs {
 			when = append(when, missing(heldKey))
@@ -156,6 +161,27 @@ func (s *steward) raiseLevel(ctx context.Context, known map[shard.NodeID]registr
 	s.layout = next
 	s.log.Info("raised the feature level", "in_use", levels.Level.Number(), "needed", levels.Needs)
 	return nil
+}
+
+// readyForOldestLevel reports that a cluster which an earlier release has left below shard.OldestLevel may be raised
+// to it, and logs why not. That takes one step, since no node of this release serves before it has saved that level.
+func (s *steward) readyForOldestLevel(ctx context.Context) (bool, error) {
+	holdouts, err := s.client.Holdouts(ctx, s.layout)
+	if err != nil {
+		return false, err
+	}
+	// The cluster is down meanwhile, so it waits only for what may still want the older rules.
+	holdouts = slices.DeleteFunc(holdouts, func(h wire.Holdout) bool {
+		state := s.layout.States[h.Node]
+		givenUp := h.Why != wire.OneMachine && (state == placement.Dead || state == placement.Removing)
+		return givenUp || h.Member != "" && h.Why == wire.Unheard || h.Why == wire.HeldByRebuild || h.Why == wire.HeldByPlanner
+	})
+	reasons := strings.Join(survey.FeatureLevel{Holdouts: holdouts}.Reasons(), "; and ")
+	if reasons != "" && reasons != s.heldBackBy {
+		s.log.Error("no node of this release serves until the feature level has risen", "level", s.layout.Level.Number(), "wanted", shard.OldestLevel, "held_back_by", reasons)
+	}
+	s.heldBackBy = reasons
+	return len(holdouts) == 0, nil
 }
 
 // HoldLevel keeps the feature level from rising, or lets it rise again. It returns what a program
@@ -211,8 +237,10 @@ func (c *Client) Holdouts(ctx context.Context, l *placement.Layout) ([]wire.Hold
 	if l.Basis != 0 {
 		found = append(found, wire.Holdout{Why: wire.HeldByRebuild})
 	}
-	for _, node := range l.OnOneMachine(machinesOf(known)) {
-		found = append(found, wire.Holdout{Node: node, Why: wire.OneMachine})
+	if l.Needs < shard.OldestLevel {
+		for _, node := range l.OnOneMachine(machinesOf(known)) {
+			found = append(found, wire.Holdout{Node: node, Why: wire.OneMachine})
+		}
 	}
 	for _, p := range all {
 		switch {

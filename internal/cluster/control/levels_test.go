@@ -1,17 +1,14 @@
 package control
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"reflect"
 	"strings"
 	"testing"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -26,13 +23,13 @@ func registerAs(t *testing.T, c *Client, i int, supports shard.Level, saved shar
 	must(t, c.write(t.Context(), clientv3.OpPut(nodePrefix+string(r.ID), marshal(r))))
 }
 
-// foundWithAnOldNode returns a cluster of three nodes, of which n0 runs release 3b92399.
+// foundWithAnOldNode returns a cluster of three nodes, of which n0 runs the last release.
 func foundWithAnOldNode(t *testing.T) (Member, *Client) {
 	m := newMember(t, placement.Spec{Nodes: 3, Shards: 1})
 	serve(t, m)
 	c := dialLone(t, Options{Endpoints: []string{m.Listen}})
 	clusterOf(t, c)
-	registerAs(t, c, 0, 0, shard.Levels{})
+	registerAs(t, c, 0, shard.OldestLevel, shard.Levels{})
 	_, err := c.Found(t.Context())
 	must(t, err)
 	register(t, c, 1, 3)
@@ -66,15 +63,15 @@ func TestANewClusterStartsAtTheNewestLevel(t *testing.T) {
 func TestTheLevelIsUsedOnlyOnceEveryFolderRefusesAnOlderProgram(t *testing.T) {
 	t.Parallel()
 	m, c := foundWithAnOldNode(t)
-	awaitLevels(t, c, shard.Levels{}, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
+	awaitLevels(t, c, shard.OldestLevels, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
 
 	registerAs(t, c, 0, shard.NewestLevel, shard.Levels{})
-	rising := shard.Levels{Needs: shard.NewestLevel}
+	rising := shard.Levels{Level: shard.OldestLevel, Needs: shard.NewestLevel}
 	registerAs(t, c, 1, shard.NewestLevel, shard.Levels{})
 	unsaved := func(node shard.NodeID) wire.Holdout { return wire.Holdout{Node: node, Why: wire.Unsaved} }
 	awaitLevels(t, c, rising, unsaved("n0"), unsaved("n1"), unsaved("n2"))
 
-	registerAs(t, c, 0, 0, shard.Levels{}) // It went back at the last moment.
+	registerAs(t, c, 0, shard.OldestLevel, shard.Levels{}) // It went back at the last moment.
 	registerAs(t, c, 1, shard.NewestLevel, rising)
 	registerAs(t, c, 2, shard.NewestLevel, rising)
 	awaitLevels(t, c, rising, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
@@ -94,7 +91,7 @@ func TestTheWayBackIsOpenUntilTheLevelHasRisen(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.Always(t, "half-risen-level-closes-the-way-back", "the old level stays in use")
 	_, c := foundWithAnOldNode(t)
-	awaitLevels(t, c, shard.Levels{}, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
+	awaitLevels(t, c, shard.OldestLevels, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
 	registerAs(t, c, 0, shard.NewestLevel, shard.Levels{})
 	var l *placement.Layout
 	eventually(t, func() (err error) {
@@ -122,18 +119,18 @@ func TestAStoreWithoutALayoutClaimsNoLevel(t *testing.T) {
 func TestAHeldLevelRisesOnlyOnceReleased(t *testing.T) {
 	t.Parallel()
 	_, c := foundWithAnOldNode(t)
-	awaitLevels(t, c, shard.Levels{}, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
-	if at, err := c.HoldLevel(t.Context(), true); err != nil || at != shard.Level1 {
+	awaitLevels(t, c, shard.OldestLevels, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
+	if at, err := c.HoldLevel(t.Context(), true); err != nil || at != shard.OldestLevel {
 		t.Fatalf("held at %d: %v", at, err)
 	}
 	registerAs(t, c, 0, shard.NewestLevel, shard.Levels{})
 	l, err := c.Layout(t.Context())
 	must(t, err)
 	known := map[shard.NodeID]registration{"n0": {Supports: shard.NewestLevel}, "n1": {Supports: shard.NewestLevel}, "n2": {Supports: shard.NewestLevel}}
-	if next, _, err := (&planner{client: c}).allowedLevels(t.Context(), l, known); err != nil || next != (shard.Levels{}) {
+	if next, _, err := (&planner{client: c}).allowedLevels(t.Context(), l, known); err != nil || next != shard.OldestLevels {
 		t.Errorf("a planner would go on to %+v: %v", next, err)
 	}
-	awaitLevels(t, c, shard.Levels{}, wire.Holdout{Why: wire.HeldByOrder})
+	awaitLevels(t, c, shard.OldestLevels, wire.Holdout{Why: wire.HeldByOrder})
 	_, err = c.HoldLevel(t.Context(), false)
 	must(t, err)
 	eventually(t, func() error {
@@ -148,7 +145,7 @@ func TestAHeldLevelRisesOnlyOnceReleased(t *testing.T) {
 func TestALevelThatARebuildMissedComesBack(t *testing.T) {
 	t.Parallel()
 	_, c := foundWithAnOldNode(t)
-	awaitLevels(t, c, shard.Levels{}, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
+	awaitLevels(t, c, shard.OldestLevels, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
 	_, rebuilt := rebuild(t, c)
 	c.Bind(rebuilt.Cluster, rebuilt.Floor)
 	registerAs(t, c, 1, shard.NewestLevel, newestLevels)
@@ -164,32 +161,11 @@ func TestALevelThatARebuildMissedComesBack(t *testing.T) {
 func TestANodeThatTheClusterHasLeftBehindIsNotAdmitted(t *testing.T) {
 	t.Parallel()
 	_, c, _ := placed(t, 1)
-	registerAs(t, c, 3, 0, shard.Levels{})
+	registerAs(t, c, 3, shard.OldestLevel, shard.Levels{})
 	register(t, c, 4, 5)
 	if _, admitted := watch(t, c)(4).Node("n3"); admitted {
 		t.Error("the old node was admitted")
 	}
-}
-
-func TestAMemberTurnsAwayAProgramThatKnowsNoLevels(t *testing.T) {
-	t.Parallel()
-	m, c := foundWithAnOldNode(t)
-	awaitLevels(t, c, shard.Levels{}, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
-	conn, err := grpc.NewClient(m.Listen, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	must(t, err)
-	defer conn.Close()
-	call := func() error {
-		_, err := etcdserverpb.NewKVClient(conn).Txn(t.Context(), &etcdserverpb.TxnRequest{})
-		return err
-	}
-	eventually(t, call)
-	registerAs(t, c, 0, shard.NewestLevel, shard.Levels{})
-	eventually(t, func() error {
-		if err := call(); err == nil || !strings.Contains(err.Error(), "too old for the cluster, which needs feature level") {
-			return fmt.Errorf("got %w", err)
-		}
-		return nil
-	})
 }
 
 func TestThisProgramStaysOutOfAClusterAtALaterLevel(t *testing.T) {
@@ -213,16 +189,62 @@ func TestThisProgramStaysOutOfAClusterAtALaterLevel(t *testing.T) {
 	}
 }
 
-func TestALayoutAtLevel1HasNoFieldThatTheLastReleaseWouldDrop(t *testing.T) {
-	known := strings.Fields("cluster version fanout local_sync distances nodes groups homes displaced policy states transfers newcomers full basis")
-	l, err := placement.Plan(placement.Spec{Nodes: 3, Shards: 1}, []placement.Node{testNode(0), testNode(1), testNode(2)})
+// leftAtLevel3 returns a cluster of three nodes as c8817e44 has left it, once this release's member has started.
+func leftAtLevel3(t *testing.T) (Member, *Client) {
+	m, c := foundWithAnOldNode(t)
+	awaitLevels(t, c, shard.OldestLevels, wire.Holdout{Node: "n0", Why: wire.OlderRelease})
+	for i := range 3 {
+		registerAs(t, c, i, shard.Level3, level3)
+	}
+	_, err := c.HoldLevel(t.Context(), true) // The planner may not have seen those yet.
 	must(t, err)
-	var fields map[string]json.RawMessage
-	must(t, json.Unmarshal([]byte(marshal(&l)), &fields))
-	for _, name := range known {
-		delete(fields, name)
+	_, err = c.Amend(t.Context(), func(l *placement.Layout) error { l.Levels = level3; return nil })
+	must(t, err)
+	return m, c
+}
+
+var level3 = shard.Levels{Level: shard.Level3, Needs: shard.Level3}
+
+func wantReadyForOldestLevel(t *testing.T, c *Client, heldBackBy string) {
+	t.Helper()
+	l, err := c.Layout(t.Context())
+	must(t, err)
+	s := steward{planner: &planner{client: c, log: slog.New(slog.DiscardHandler)}, layout: l}
+	if ready, err := s.readyForOldestLevel(t.Context()); err != nil || ready || l.Levels != level3 || !strings.HasPrefix(s.heldBackBy, heldBackBy) {
+		t.Fatalf("at %+v, ready is %v for %q: %v", l.Levels, ready, s.heldBackBy, err)
 	}
-	if len(fields) > 0 {
-		t.Errorf("it would drop %s", fields)
-	}
+}
+
+func TestAClusterBelowTheOldestLevelIsRaisedOnceNothingWantsItsRules(t *testing.T) {
+	t.Parallel()
+	_, c := leftAtLevel3(t)
+	wantReadyForOldestLevel(t, c, "an operator holds it")
+	_, err := c.HoldLevel(t.Context(), false)
+	must(t, err)
+	registerAs(t, c, 0, shard.NewestLevel, level3)
+	registerAs(t, c, 1, shard.NewestLevel, level3)
+	wantReadyForOldestLevel(t, c, "node n2: last started with an older release")
+
+	_, err = c.Amend(t.Context(), func(l *placement.Layout) error {
+		l.States = map[shard.NodeID]placement.State{"n2": placement.Removing}
+		return nil
+	})
+	must(t, err)
+	awaitLevels(t, c, shard.OldestLevels, wire.Holdout{Node: "n2", Why: wire.OlderRelease})
+}
+
+func TestAGroupOnOneMachineHoldsBackTheLevelThatWouldStopIt(t *testing.T) {
+	t.Parallel()
+	m, c := leftAtLevel3(t)
+	container := dialLone(t, Options{Endpoints: []string{m.Listen}, Machine: "x"})
+	container.NoteLevels(level3)
+	register(t, container, 0, 3)
+	_, err := c.HoldLevel(t.Context(), false)
+	must(t, err)
+	wantReadyForOldestLevel(t, c, "nodes n0, n1, n2: their group is on one machine")
+
+	c.NoteLevels(level3)
+	register(t, c, 0, 3)
+	unsaved := func(node shard.NodeID) wire.Holdout { return wire.Holdout{Node: node, Why: wire.Unsaved} }
+	awaitLevels(t, c, shard.Levels{Level: shard.OldestLevel, Needs: shard.NewestLevel}, unsaved("n0"), unsaved("n1"), unsaved("n2"))
 }

@@ -24,16 +24,7 @@ func (s *steward) settleHosts(nodes []placement.Node, known map[shard.NodeID]reg
 	if of := machinesOf(known); !maps.Equal(of, s.machines) {
 		s.machines, s.machinesSince = of, time.Now()
 	}
-	settled := s.layout.SettleHosts(nodes, placement.Machines{Of: s.machines, Running: s.scout.Machines(s.machinesSince)})
-	// An outside etcd may have a planner of level 1 too, which gives each node its own name back.
-	if s.outside && s.layout.Needs < shard.Level2 {
-		for i, n := range nodes {
-			if s.layout.HostOf(n.ID) == n.Host {
-				settled[i] = n
-			}
-		}
-	}
-	return settled
+	return s.layout.SettleHosts(nodes, placement.Machines{Of: s.machines, Running: s.scout.Machines(s.machinesSince)})
 }
 
 func (c *Client) registration(node placement.Node, boot shard.BootID) registration {

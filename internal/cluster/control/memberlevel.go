@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -15,9 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/folder"
@@ -27,7 +24,7 @@ import (
 )
 
 const (
-	// userAgent tells a program that heeds StoreState.Needs from release 3b92399, which only a member can stop.
+	// userAgent begins that of every call, since a member of 6e8a7280 turns any other away.
 	userAgent = "cascade"
 	// A member answers an empty transaction with these headers.
 	supportsHeader = "cascade-supports-level"
@@ -37,12 +34,8 @@ const (
 // In dataDir.
 const (
 	needsFile = "needs-level" // What a program must support to run on the folder.
-	// Release 3b92399 looks for no such file, and stops untouched only at one that it cannot read. So marksFile
-	// becomes a link to this folder, which holds the marks and a note for the operator.
-	fenceDir       = "needs-a-newer-release"
-	movedMarksFile = fenceDir + "/marks"
-	noteFile       = fenceDir + "/README"
-	note           = "The cluster is at feature level 2 or higher, so release 3b92399 must not run this control member. Start it with a newer release.\n"
+	// Earlier releases made marksFile a link to a folder, to stop 3b92399, and kept the marks in there.
+	movedMarksFile = "needs-a-newer-release/marks"
 )
 
 func needsOf(text []byte) shard.Level {
@@ -69,27 +62,10 @@ func (m Member) marksName() string {
 
 // saveNeeds makes older programs refuse the folder.
 func (m Member) saveNeeds(needs shard.Level) error {
-	if m.marksName() == marksFile {
-		if err := m.fence(); err != nil {
-			return err
-		}
-	}
 	return durable.WriteFile(vfs.Default, m.data(needsFile), fmt.Appendln(nil, needs))
 }
 
-func (m Member) fence() error {
-	draft := m.data(marksFile + durable.DraftSuffix)
-	if err := errors.Join(os.RemoveAll(draft), durable.MakeDir(vfs.Default, m.data(fenceDir))); err != nil {
-		return err
-	}
-	err := errors.Join(m.record(movedMarksFile, m.marks()), durable.WriteFile(vfs.Default, m.data(noteFile), []byte(note)), os.Symlink(fenceDir, draft))
-	if err != nil {
-		return err
-	}
-	return os.Rename(draft, m.data(marksFile))
-}
-
-// levelGuard tells others a member's levels, and turns away the calls of release 3b92399 once the cluster has left that behind.
+// levelGuard tells others a member's levels.
 type levelGuard struct{ saved atomic.Uint32 }
 
 func (g *levelGuard) needs() shard.Level { return shard.Level(g.saved.Load()) }
@@ -101,16 +77,8 @@ func (g *levelGuard) load(m Member) error {
 }
 
 func (g *levelGuard) intercept(ctx context.Context, request any, _ *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
-	t, isTxn := request.(*etcdserverpb.TxnRequest)
-	if !isTxn { // Every release begins with a transaction, and etcd's own tools need none.
-		return serve(ctx, request)
-	}
-	if len(t.Compare)+len(t.Success)+len(t.Failure) == 0 {
+	if t, isTxn := request.(*etcdserverpb.TxnRequest); isTxn && len(t.Compare)+len(t.Success)+len(t.Failure) == 0 {
 		_ = grpc.SetHeader(ctx, metadata.Pairs(supportsHeader, fmt.Sprint(shard.NewestLevel), needsHeader, fmt.Sprint(g.needs())))
-	}
-	heeds := func(agent string) bool { return strings.HasPrefix(agent, userAgent) }
-	if g.needs() > shard.Level1 && !slices.ContainsFunc(metadata.ValueFromIncomingContext(ctx, "user-agent"), heeds) {
-		return nil, status.Error(codes.FailedPrecondition, refuseBelow(g.needs(), shard.Level1).Error())
 	}
 	return serve(ctx, request)
 }

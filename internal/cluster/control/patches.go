@@ -11,8 +11,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// etcd keeps its last 5,000 transactions in memory, and moves make four layouts a second. So from
-// level 3 the planner stores a large layout only now and then, as a base, and patches in between.
+// etcd keeps its last 5,000 transactions in memory, and moves make four layouts a second. So
+// the planner stores a large layout only now and then, as a base, and patches in between.
 
 const (
 	// baseKey holds the digest of a layout, and that layout. It sorts directly after layoutKey.
@@ -65,7 +65,7 @@ func (p *patcher) put(old, next *placement.Layout) ([]clientv3.Cmp, []clientv3.O
 			append(announceLayout(old, next), clientv3.OpPut(layoutKey, value))
 	}
 	whole := encodeLayout(next)
-	if len(whole) < largeLayout || next.Level < shard.Level3 {
+	if len(whole) < largeLayout {
 		p.base = nil
 		return nil, putLayout(old, next)
 	}

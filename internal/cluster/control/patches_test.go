@@ -6,8 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -20,7 +18,7 @@ type fleetStore struct {
 	written int // Bytes.
 }
 
-func newFleetStore(t *testing.T, level shard.Level) *fleetStore {
+func newFleetStore(t *testing.T) *fleetStore {
 	spec := placement.Spec{Nodes: 3000, Shards: 4096, Followers: 60}
 	m := newMember(t, spec)
 	serve(t, m)
@@ -31,7 +29,7 @@ func newFleetStore(t *testing.T, level shard.Level) *fleetStore {
 	}
 	layout, err := placement.Plan(spec, nodes)
 	must(t, err)
-	f.layout, layout.Cluster, layout.Levels = &layout, clusterOf(t, f.Client), shard.Levels{Level: level, Needs: level}
+	f.layout, layout.Cluster, layout.Levels = &layout, clusterOf(t, f.Client), newestLevels
 	f.Bind(layout.Cluster, 0)
 	return f
 }
@@ -69,7 +67,7 @@ func (f *fleetStore) firstWatched(ctx context.Context) (first *placement.Layout,
 func TestMovesStoreFarLessThanALargeLayoutAndEveryReaderGetsItWhole(t *testing.T) {
 	t.Parallel()
 	const moves = 40
-	f := newFleetStore(t, shard.Level3)
+	f := newFleetStore(t)
 	for id := range shard.ID(moves) {
 		must(t, f.move(t.Context(), id))
 	}
@@ -90,13 +88,4 @@ func TestMovesStoreFarLessThanALargeLayoutAndEveryReaderGetsItWhole(t *testing.T
 		t.Error("a patch was stored although an order had removed its base")
 	}
 	f.wantStored(t, f.Layout)
-}
-
-func TestALayoutIsStoredWholeBeforeLevel3(t *testing.T) {
-	t.Parallel()
-	f := newFleetStore(t, shard.Level2)
-	must(t, errors.Join(f.move(t.Context(), 0), f.move(t.Context(), 1)))
-	f.wantStored(t, func(ctx context.Context) (*placement.Layout, error) {
-		return f.readLayout(ctx, clientv3.OpGet(layoutKey))
-	})
 }

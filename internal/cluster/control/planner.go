@@ -287,11 +287,10 @@ func (p *planner) draft(ctx context.Context, known map[shard.NodeID]registration
 		p.report(err)
 		return nil, nil
 	}
-	draft.Cluster = p.cluster
+	draft.Cluster, draft.Levels = p.cluster, shard.OldestLevels
 	if draft.Levels, err = p.firstLevels(ctx, &draft, known); err != nil {
 		return nil, err
 	}
-	draft.PostponeHomes()
 	if err := p.client.swap(ctx, []clientv3.Cmp{missing(draftKey), missing(layoutKey)}, clientv3.OpPut(draftKey, encodeLayout(&draft))); err != nil {
 		return nil, err
 	}

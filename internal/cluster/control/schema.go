@@ -91,10 +91,7 @@ func encodeLayout(l *placement.Layout) string { return pack(l, marshal(l)) }
 
 // pack compresses the JSON that stands for a layout, behind its stamp.
 func pack(l *placement.Layout, text string) string {
-	if l.Needs > shard.Level1 {
-		text = levelFence + text[len("{"):]
-	}
-	return compress(stamp(l.Version), text)
+	return compress(stamp(l.Version), levelFence+text[len("{"):])
 }
 
 func compress(stamp, text string) string {

@@ -22,6 +22,7 @@ type steward struct {
 	restingAt                 shard.LayoutVersion // The last version that left nothing to do.
 	restingSince              time.Time
 	levelTriedAt              time.Time
+	heldBackBy                string // As last logged.
 	homes                     homeKeeper
 
 	machines      map[shard.NodeID]shard.MachineID // As the nodes have registered them.
@@ -43,9 +44,12 @@ func (p *planner) tend(ctx context.Context, layout *placement.Layout, known map[
 		return err
 	}
 	for nodes := supported(known, s.layout); ; {
-		s.keepHomes(ctx, s.layout)
 		before := s.layout.Version
-		if err = s.round(ctx, nodes, known); err == nil {
+		if s.layout.Level >= shard.OldestLevel { // Below it, the layout stays as the release that made it has left it.
+			s.keepHomes(ctx, s.layout)
+			err = s.round(ctx, nodes, known)
+		}
+		if err == nil {
 			err = s.raiseLevel(ctx, known)
 		}
 		if err == nil && s.layout.Version == before {

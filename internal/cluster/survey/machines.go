@@ -33,7 +33,7 @@ func (s *Survey) examineMachines(f *findings) {
 			hosts[status.Machine] = node.Host
 		} else if host != node.Host {
 			f.add(finding{Warning, NeedsAttention, "it shares a machine with another host's nodes, so losing that machine could lose writes",
-				"Below feature level 4, they stay separate hosts while their group has under three machines. " + machinesAdvice}, node.ID)
+				machinesAdvice}, node.ID)
 		}
 	}
 }

@@ -103,7 +103,7 @@ func (s *Scout) Look(layout *placement.Layout) {
 	}
 	sweep := max(minSweep, time.Duration(len(layout.Nodes))*sweepPace, time.Duration(layout.Shards()/max(1, len(layout.Groups)))*copyPace)
 	budget, complete := maxSweepAsks, true
-	if len(layout.Groups) > 1 && layout.Level >= shard.Level3 {
+	if len(layout.Groups) > 1 {
 		if len(unsettled) == 0 {
 			s.hangUp()
 		}

@@ -118,24 +118,17 @@ func TestArrearsEarnNoRoomWhileThePrimaryIsSilent(t *testing.T) {
 	}
 }
 
-func TestAWriteIsMarkedLateOnlyIfEveryNodeKnowsTheMark(t *testing.T) {
+func TestAForwardedWriteThatHasWaitedIsMarkedLate(t *testing.T) {
 	t.Parallel()
-	for _, level := range []shard.Level{shard.Level2 - 1, shard.Level2} {
-		f := newFakeCluster(t)
-		layout := *f.layout.Load()
-		layout.Level = level
-		f.layout.Store(&layout)
-		r := f.dial(t, Options{})
-		p, req := through(t, r), put("k")
-		r.mu.Lock()
-		way := r.peers[p]
-		s := r.newStamper(way, r.now().Add(2*troubledAfter))
-		c := r.newCall(req, Plan{}, nil, r.now())
-		c.forwarded = true
-		frame := s.append(nil, c)
-		r.unlock()
-		if _, err := req.Decode(frame); err != nil || req.Late != (level == shard.Level2) {
-			t.Errorf("at level %d, Late is %v: %v", level, req.Late, err)
-		}
+	r := newFakeCluster(t).dial(t, Options{})
+	p, req := through(t, r), put("k")
+	r.mu.Lock()
+	s := newStamper(r.peers[p], r.now().Add(2*troubledAfter))
+	c := r.newCall(req, Plan{}, nil, r.now())
+	c.forwarded = true
+	frame := s.append(nil, c)
+	r.unlock()
+	if _, err := req.Decode(frame); err != nil || !req.Late {
+		t.Errorf("Late is %v: %v", req.Late, err)
 	}
 }

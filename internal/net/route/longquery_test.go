@@ -20,7 +20,7 @@ func openQuery(t *testing.T, nodes int) (*Router, *call) {
 	r.calls.add(c)
 	r.count(c, +1)
 	for range nodes {
-		c.attempts = append(c.attempts, attempt{peer: &peer{conn: &connection{takesWithdrawals: true}}, stage: sent})
+		c.attempts = append(c.attempts, attempt{peer: &peer{conn: &connection{}}, stage: sent})
 	}
 	return r, c
 }

@@ -11,14 +11,8 @@ import (
 
 // slowWayToAHotKey returns a router whose writes reach the primary late, through a forwarder. Others write their key all the time.
 // Its clock is further on than the forwarder has read.
-func slowWayToAHotKey(t *testing.T, level shard.Level, misread time.Duration) *Router {
+func slowWayToAHotKey(t *testing.T, misread time.Duration) *Router {
 	f := newFakeCluster(t)
-	layout := *f.layout.Load()
-	layout.Level, layout.Version = level, layout.Version+1
-	f.layout.Store(&layout)
-	for _, n := range f.nodes {
-		n.forwarder.SetLayout(&layout)
-	}
 	f.nodes[0].behave(func(req *wire.Request, response *wire.Response) bool {
 		if mark := req.Write.Postmark; mark != (shard.Postmark{}) {
 			if time.Sleep(4 * firstGrace); clock.Now().Add(misread) > mark.Yields {
@@ -37,20 +31,18 @@ func postmarkOfNow(grace time.Duration) shard.Postmark {
 func TestAnOvertakenWriteIsPostedAnewOnlyForAClientThatWaits(t *testing.T) {
 	left := postmarkOfNow(0)
 	for name, test := range map[string]struct {
-		level    shard.Level
 		wanted   bool
 		postmark func(time.Duration) shard.Postmark
 		lands    bool
 	}{
-		"it waits":              {shard.Level4, true, postmarkOfNow, true},
-		"it has left":           {shard.Level4, false, postmarkOfNow, false},
-		"it may have left":      {shard.Level4, true, func(time.Duration) shard.Postmark { return left }, false},
-		"an older node is left": {shard.Level3, true, func(time.Duration) shard.Postmark { return left }, true},
+		"it waits":         {true, postmarkOfNow, true},
+		"it has left":      {false, postmarkOfNow, false},
+		"it may have left": {true, func(time.Duration) shard.Postmark { return left }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			plan := Plan{Timeout: patient, Wanted: func() bool { return test.wanted }, Postmark: test.postmark}
-			if result := slowWayToAHotKey(t, test.level, 0).Do(t.Context(), put("k"), plan); (result.Err == nil) != test.lands {
+			if result := slowWayToAHotKey(t, 0).Do(t.Context(), put("k"), plan); (result.Err == nil) != test.lands {
 				t.Errorf("got %v", result.Err)
 			}
 		})
@@ -60,7 +52,7 @@ func TestAnOvertakenWriteIsPostedAnewOnlyForAClientThatWaits(t *testing.T) {
 func TestAPoorReadingOfThePrimarysClockStarvesNoWrite(t *testing.T) {
 	t.Parallel()
 	plan := Plan{Timeout: patient, Wanted: func() bool { return true }, Postmark: postmarkOfNow}
-	if result := slowWayToAHotKey(t, shard.Level4, 2*time.Second).Do(t.Context(), put("k"), plan); result.Err != nil {
+	if result := slowWayToAHotKey(t, 2*time.Second).Do(t.Context(), put("k"), plan); result.Err != nil {
 		t.Error(result.Err)
 	}
 }
@@ -112,7 +104,7 @@ func TestAnOvertakenWriteThatIsGivenUpReportsNoConflict(t *testing.T) {
 		}
 		return asked < 2
 	}
-	if err := slowWayToAHotKey(t, shard.Level4, time.Minute).Do(t.Context(), put("k"), plan).Err; err == nil || err.Code == wire.Conflict {
+	if err := slowWayToAHotKey(t, time.Minute).Do(t.Context(), put("k"), plan).Err; err == nil || err.Code == wire.Conflict {
 		t.Errorf("got %v", err)
 	}
 }
@@ -204,7 +196,7 @@ func TestEveryAnswerToAWriteMeasuresTheTrip(t *testing.T) {
 		"confirmed": {Timeout: patient},
 		"overtaken": {Timeout: patient, Wanted: func() bool { return true }, Postmark: func(time.Duration) shard.Postmark { return left }},
 	} {
-		r, began := slowWayToAHotKey(t, shard.Level4, 0), clock.Now()
+		r, began := slowWayToAHotKey(t, 0), clock.Now()
 		r.Do(t.Context(), put("k"), plan)
 		var trip time.Duration
 		r.mu.Lock()

@@ -41,7 +41,7 @@ func (r *Router) withdraw(c *call, answered *peer) {
 // withdrawFrom tells a gateway of any call before its deadline, which it knows. A node is told only of a query, since all else costs it little.
 func (r *Router) withdrawFrom(c *call, a attempt) {
 	n := a.peer.conn
-	if a.stage == sent && n != nil && n.takesWithdrawals && (a.peer.gateway && r.now() < c.deadline || !a.peer.gateway && c.query) {
+	if a.stage == sent && n != nil && (a.peer.gateway && r.now() < c.deadline || !a.peer.gateway && c.query) {
 		n.withdrawals = (&wire.Request{Call: c.id, Verb: wire.Withdraw}).Append(n.withdrawals)
 		n.signal()
 	}

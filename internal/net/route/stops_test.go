@@ -18,9 +18,7 @@ func TestAPostmarkFromBeforeAStopIsNotSent(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFakeCluster(t)
-			layout := *f.layout.Load()
-			layout.Level = shard.Level4
-			r := New(&layout, Options{Region: "near"})
+			r := New(f.layout.Load(), Options{Region: "near"})
 			t.Cleanup(r.Close)
 			r.groups[0].forwarders = new(forwarders)
 			mark, posts := postmarkOfNow(firstGrace), 0

@@ -24,10 +24,8 @@ type clusterClock struct {
 	last   atomic.Pointer[reading]
 	wanted chan struct{}
 
-	level       func() shard.Level
-	tellers     chan shard.NodeID              // Nodes that have just told the time.
-	agreedLead  atomic.Pointer[shard.WallTime] // As reading.lead, by the last time that two hosts had shown.
-	belowLevel4 atomic.Bool                    // Lasts past the rise, until a node has been asked for an agreed time.
+	tellers    chan shard.NodeID              // Nodes that have just told the time.
+	agreedLead atomic.Pointer[shard.WallTime] // As reading.lead, by the last time that two hosts had shown.
 }
 
 // reading is what the nodes' answers have shown so far.
@@ -42,7 +40,7 @@ func newClusterClock(router *route.Router) *clusterClock {
 	shards := router.Layout().Shards()
 	return &clusterClock{
 		router: router, shards: shards, shard: shard.ID(rand.N(shards)), wanted: make(chan struct{}, 1),
-		level: func() shard.Level { return router.Layout().Level }, tellers: make(chan shard.NodeID, 1),
+		tellers: make(chan shard.NodeID, 1),
 	}
 }
 
@@ -76,15 +74,10 @@ func (c *clusterClock) confirm(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case teller := <-c.tellers:
-			if c.level() < shard.Level4 {
-				c.belowLevel4.Store(true)
-				continue
-			}
 			asked := clock.Now()
 			if result := c.router.Do(ctx, &wire.Request{Verb: wire.AgreedTime}, route.Plan{Node: teller, Timeout: clockTimeout}); result.Err == nil {
 				c.agreedLead.Store(new(result.Response.Wall - millis(asked)))
 			}
-			c.belowLevel4.Store(false)
 			_ = clock.Sleep(ctx, readClockEvery) // Writes can ask for readings far more often.
 		}
 	}
@@ -146,16 +139,14 @@ func (c *clusterClock) timeOfDay() walltime.Span {
 }
 
 // disputed reports that the time may be wrong, since a node that has no agreed time tells its latest.
-// So it must fit an agreed one. Older nodes tell none, and then only this machine's wall clock can show an error.
+// So it must fit an agreed one.
 func (c *clusterClock) disputed() bool {
-	differ := func(a, b shard.WallTime) bool {
-		return max(a-b, b-a) > shard.WallTime(walltime.Tolerance.Milliseconds())
-	}
-	if c.level() < shard.Level4 || c.belowLevel4.Load() {
-		return differ(c.timeOfDay().Latest, clock.Wall())
-	}
 	agreed := c.agreedLead.Load()
-	return agreed == nil || differ(c.last.Load().lead, *agreed)
+	if agreed == nil {
+		return true
+	}
+	gap := c.last.Load().lead - *agreed
+	return max(gap, -gap) > shard.WallTime(walltime.Tolerance.Milliseconds())
 }
 
 // silence returns for how long no node has told the time.

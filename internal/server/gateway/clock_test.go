@@ -1,16 +1,10 @@
 package gateway
 
 import (
-	"context"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/net/route"
-	"github.com/cascade-kv/cascade/internal/server/resp"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/sys/clock"
-	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 func TestReadingsFollowTheClustersTimeAndShowPauses(t *testing.T) {
@@ -42,44 +36,4 @@ func TestReadingsFollowTheClustersTimeAndShowPauses(t *testing.T) {
 		}
 		now, truth = now.Add(readClockEvery), truth+shard.WallTime(readClockEvery.Milliseconds())
 	}
-}
-
-// heldRouter hands each request's channel for the answer to the test.
-type heldRouter struct {
-	resp.Router
-	asked chan chan route.Result
-}
-
-func (r heldRouter) Do(context.Context, *wire.Request, route.Plan) route.Result {
-	answer := make(chan route.Result)
-	r.asked <- answer
-	return <-answer
-}
-
-func TestARiseOfTheLevelRaisesNoDoubtUntilANodeHasBeenAsked(t *testing.T) {
-	var risen atomic.Bool
-	router, now := heldRouter{asked: make(chan chan route.Result, 1)}, clock.Now()
-	c := &clusterClock{router: router, tellers: make(chan shard.NodeID), level: func() shard.Level {
-		if risen.Load() {
-			return shard.Level4
-		}
-		return shard.Level3
-	}}
-	c.last.Store(c.last.Load().next(now, clock.Wall(), now))
-	go c.confirm(t.Context())
-	c.tellers <- "a"
-	c.tellers <- "a" // So the first has been dealt with.
-	risen.Store(true)
-	var answer chan route.Result
-	for answer == nil {
-		select {
-		case c.tellers <- "a":
-		case answer = <-router.asked:
-		}
-	}
-	if c.disputed() {
-		t.Error("it doubted the time before any node could confirm it")
-	}
-	answer <- route.Result{Err: &route.Error{Refusal: *wire.Refuse(wire.Unavailable, "no agreed time")}}
-	eventually(t, "it doubted a time that the node did not confirm", c.disputed)
 }

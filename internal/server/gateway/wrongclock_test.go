@@ -10,7 +10,6 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
@@ -78,17 +77,10 @@ func TestAGatewayThatSharesAWrongClockDistortsNoLifetime(t *testing.T) {
 }
 
 func TestAGatewayDoubtsATimeThatOnlyItsOwnMachineHasShown(t *testing.T) {
-	bug := knownbug.Always(t, "gateway-trusts-a-shared-clock-below-level-4", "trusted")
-	doubtsAt := func(level shard.Level) bool {
-		c, now := &clusterClock{level: func() shard.Level { return level }}, clock.Now()
-		c.last.Store(c.last.Load().next(now, clock.Wall(), now))
-		return c.disputed()
-	}
-	if !doubtsAt(shard.Level4) {
-		t.Error("at level 4, it did not doubt its own machine's clock")
-	}
-	if !doubtsAt(shard.Level3) {
-		bug.Error("at level 3, it trusted its own machine's clock")
+	c, now := new(clusterClock), clock.Now()
+	c.last.Store(c.last.Load().next(now, clock.Wall(), now))
+	if !c.disputed() {
+		t.Error("it trusted its own machine's clock")
 	}
 }
 

@@ -113,9 +113,6 @@ func (p *purges) publish(record folder.Purge) folder.Purge {
 // admitPast reports whether an entry from before a new copy's snapshot may go into the log. It stays there for
 // up to a period and a half, so it must be no older than the period that feeds are promised.
 func (n *node) admitPast(e shard.Entry) bool {
-	if e.Date() == 0 {
-		return n.level() < shard.Level3 // No entry has a date until then.
-	}
 	date := time.UnixMilli(int64(e.Date()))
 	if time.Since(date) > n.purgePeriod() {
 		return false

@@ -63,6 +63,9 @@ func (n *node) join(ctx context.Context) (shard.BootID, error) {
 	} else {
 		err = n.enrol(ctx, boot)
 	}
+	if err == nil {
+		err = n.awaitOldestLevel(ctx, boot)
+	}
 	if err != nil {
 		return 0, err
 	}

@@ -30,8 +30,7 @@ func (n *node) noteSurplus(held []shard.ID, next *placement.Layout) error {
 
 // noteFreeing ends the folder's claim that an empty copy of these shards shows all that the node has acknowledged.
 func (n *node) noteFreeing(ids ...shard.ID) error {
-	level := n.folder.Levels().Level
-	return n.changeStanding(func(s *folder.Standing) { *s = s.Freeing(level, ids...) })
+	return n.changeStanding(func(s *folder.Standing) { *s = s.Freeing(ids...) })
 }
 
 // checkLastRun finds out whether the node has run from another folder since it last ran from this

@@ -139,7 +139,7 @@ func TestALongQueryTellsOfItsWorkAndCanBeWithdrawn(t *testing.T) {
 		level     shard.Level
 		withdrawn bool
 		first     wire.Code
-	}{{shard.Level4, false, wire.Working}, {shard.Level4, true, wire.Unavailable}, {shard.Level3, false, wire.Invalid}} { // With no handshake, the set counts as too new.
+	}{{shard.Level4, false, wire.Working}, {shard.Level4, true, wire.Unavailable}, {shard.Level3, false, wire.OK}} { // A client of c8817e44 gets only the answer.
 		here, there := net.Pipe()
 		defer there.Close()
 		c := &client{ctx: t.Context(), node: n, conn: link.NewConn(here), level: test.level, querying: make(bulk, 1)}

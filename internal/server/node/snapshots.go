@@ -134,7 +134,7 @@ func (s *snapshots) install(ctx context.Context, id shard.ID, donor shard.NodeID
 	if s.node.misfits.patchNext(id) {
 		return s.download(ctx, id, donor, atLeast, method{begin: store.BeginPatch}, count)
 	}
-	if store.Position(id) == 0 && s.node.level() >= shard.Level2 {
+	if store.Position(id) == 0 {
 		// A donor does not check the files that it sends. It finds their damage when it is asked for the rows.
 		// It also allows more time for those.
 		err := s.download(ctx, id, donor, atLeast, method{begin: store.BeginShipment, files: true}, count)

@@ -57,9 +57,6 @@ func channelCommands() []handler {
 			handler{name: string(kind) + "unsubscribe", arity: -1, needs: auth.ReadOnly, keys: keys, inMulti: forbidden, run: kind.unsubscribe},
 		)
 	}
-	for i := range table {
-		table[i].level = shard.Level3
-	}
 	return table
 }
 

@@ -20,9 +20,6 @@ const maxCutGrowth = 64 << 10
 // moveToCut reports whether it has given the parts, which have all been read, the rows of one moment.
 func (c *conn) moveToCut(ctx context.Context, parts []*job) bool {
 	b := c.server.backend
-	if c.server.level() < shard.Level3 {
-		return false
-	}
 	cut := b.askForCut(ctx, parts)
 	if len(cut) != len(parts) {
 		return false

@@ -42,10 +42,10 @@ func (p onePrimary) Do(ctx context.Context, req *wire.Request, plan route.Plan) 
 const busyRounds = 8
 
 // readBusy writes two keys in every round, as happens when a round takes longer than a commit.
-func readBusy(t *testing.T, level shard.Level, beforeCut func(*fakeCluster)) string {
+func readBusy(t *testing.T, beforeCut func(*fakeCluster)) string {
 	f := newFake()
 	router := onePrimary{f, func() { beforeCut(f) }, func() { f.run("{a}k=later b=later {a}new=later -{a}new") }}
-	c, _ := interleave(t, f, Options{Router: router, Level: func() shard.Level { return level }}, func(round int) {
+	c, _ := interleave(t, f, Options{Router: router}, func(round int) {
 		if round <= busyRounds {
 			f.run(fmt.Sprintf("{a}k=%d b=%[1]d", round))
 		}
@@ -60,15 +60,9 @@ func TestBusyKeysOfOnePrimaryAreReadAtItsCut(t *testing.T) {
 		"-b {a}new=z -{a}new":               "['2' $-1 $-1]",
 		"-{a} {a}new=z":                     "[$-1 '2' 'z']",
 	} {
-		if got := readBusy(t, shard.Level3, func(f *fakeCluster) { f.run(changes) }); got != want {
+		if got := readBusy(t, func(f *fakeCluster) { f.run(changes) }); got != want {
 			t.Errorf("after %q, MGET gave %s, want %s", changes, got, want)
 		}
-	}
-}
-
-func TestACutIsNotAskedOfOldNodes(t *testing.T) {
-	if got := readBusy(t, shard.Level2, func(*fakeCluster) { t.Error("it was") }); got != "['8' '8' $-1]" {
-		t.Errorf("MGET gave %s", got)
 	}
 }
 
@@ -78,7 +72,7 @@ func TestACutShowsNoDeadlineOrSizeThatNoReadHasChecked(t *testing.T) {
 		"size":     {Kind: shard.OpPut, Key: []byte("b"), Value: []byte(strings.Repeat("unchecked", maxCutGrowth/8))},
 	} {
 		cuts := 0
-		got := readBusy(t, shard.Level3, func(f *fakeCluster) {
+		got := readBusy(t, func(f *fakeCluster) {
 			if cuts++; cuts == 1 {
 				f.apply(op)
 			}

@@ -173,7 +173,7 @@ func (e *edgeCluster) within(t *testing.T, gateway bool, replies *bytes.Buffer, 
 	for _, command := range append(commands, []string{"quit"}) {
 		input, words = append(input, encode(command...)...), words+len(command)
 	}
-	server, addr := e.serve(t, Options{Local: e, Router: e, Gateway: gateway, Timeout: time.Minute, Level: func() shard.Level { return shard.Level3 }})
+	server, addr := e.serve(t, Options{Local: e, Router: e, Gateway: gateway, Timeout: time.Minute})
 	defer server.Close()
 	c, sent := dial(t, addr), make(chan error, 1)
 	defer c.Close()

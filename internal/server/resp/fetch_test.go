@@ -78,7 +78,7 @@ func TestFetchedReadsThatShowPositionsAnswerAsAnyOthers(t *testing.T) {
 			r.Response.Position--
 		}
 	})
-	_, addr := f.serveGateway(t, Options{Level: func() shard.Level { return shard.Level3 }})
+	_, addr := f.serveGateway(t, Options{})
 	unfetching := dial(t, addr)
 	unfetching.play("HSET {a}hash f v => :1")
 	good := []string{"CS.GET {a}1", "CS.SCAN {a} LIMIT 2 REV", "GET {a}1", "CS.GET none MAXAGE 900", "CS.SCAN {a} FROM {a}1 AFTER 1", "CS.GET {a}hash"}

@@ -63,7 +63,7 @@ func TestOnlyMaxAgeZeroReadsEachShardApartOnAGatewayOfAgeZero(t *testing.T) {
 func TestAnOrderedGatewayDatesAShardsMissesInOneSearch(t *testing.T) {
 	f := newFake()
 	f.run("a=1 b=1") // The gateway has not seen these positions.
-	_, addr := f.serve(t, Options{Gateway: true, Level: func() shard.Level { return shard.Level4 }})
+	_, addr := f.serve(t, Options{Gateway: true})
 	c, script := dial(t, addr), ""
 	c.play("CS.ORDER ALL => +OK")
 	for i := range 20 {
@@ -80,7 +80,7 @@ func TestAnOrderedGatewayDatesAShardsMissesInOneSearch(t *testing.T) {
 func TestAGatewayTellsWhichMissWasJustDeleted(t *testing.T) {
 	f := newFake()
 	f.connect(t).play("SET {a}1 x => +OK\nDEL {a}1 => :1")
-	b := newBackend(Options{Shards: testShards, Local: noCopy{}, Router: f, Gateway: true, Timeout: time.Minute, Level: func() shard.Level { return shard.Level4 }})
+	b := newBackend(Options{Shards: testShards, Local: noCopy{}, Router: f, Gateway: true, Timeout: time.Minute})
 	reads := make([]*job, 3)
 	for i := range reads {
 		reads[i] = &job{shard: shardOfA, step: step{keys: [][]byte{fmt.Append(nil, "{a}", i)}}, result: result{position: 2, rows: make([]shard.Row, 1)}}

@@ -17,9 +17,6 @@ type search struct {
 
 var errSearchLate = wire.Refuse(wire.Unavailable, "the log could not be read in time")
 
-// traces reports that the log is asked only for named keys. A gateway's token may not read all of it.
-func (b *backend) traces() bool { return b.gateway && b.level() >= shard.Level4 }
-
 // searchLog gives each change to found, in order and until that returns false. It returns why it could not go on.
 func (b *backend) searchLog(ctx context.Context, v *view, s search, found func(shard.Position, shard.Effect) bool) *wire.Refusal {
 	if s.after >= s.through || len(s.keys) == 0 {
@@ -28,7 +25,7 @@ func (b *backend) searchLog(ctx context.Context, v *view, s search, found func(s
 	keys := shard.NewKeySet(s.keys)
 	for at := s.after; at < s.through; {
 		req := wire.Request{Verb: wire.Follow, Shard: s.shard, After: at, MaxAge: shard.MaxAge}
-		if b.traces() {
+		if b.gateway { // Its token may not read all of the log.
 			req.Verb, req.Keys, req.Values = wire.Trace, s.keys, s.values
 		}
 		page := b.read(ctx, &req, v, false)

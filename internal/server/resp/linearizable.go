@@ -142,7 +142,7 @@ func (c *conn) readShared(jobs []*job, run func(*lane)) {
 
 // markRecent says whether the rows of some reads of one shard may have changed after the instant.
 func (c *conn) markRecent(reads []*job) {
-	if b := c.server.backend; b.traces() && c.shared.committed != nil {
+	if b := c.server.backend; b.gateway && c.shared.committed != nil {
 		b.markChanged(c.server.ctx, &c.view, reads, (*c.shared.committed)[reads[0].shard])
 		return
 	}

@@ -2,7 +2,6 @@ package resp
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -39,29 +38,24 @@ func TestATransactionThatLostItsWatchFails(t *testing.T) {
 		"it is another program's":     "CLIENT SETNAME other => +OK\n" + asIoredis + setInMulti("{u}a") + "[+OK]",
 		"it is another library's too": "CLIENT SETINFO LIB-NAME redis-py => +OK\n" + setInMulti("{u}a") + "[+OK]",
 	} {
-		for _, level := range []shard.Level{shard.Level1, shard.Level3} {
-			if level < shard.Level3 && (name == "it stores from the key" || name == "it moves to the key") {
-				continue // There are no sets yet.
-			}
-			t.Run(fmt.Sprintf("%s at level %d", name, level), func(t *testing.T) {
-				t.Parallel()
-				for _, gateway := range []bool{false, true} {
-					f := newFake()
-					var now atomic.Int64
-					now.Store(markPeriod.Milliseconds() - 1)
-					connect := func() *client {
-						_, addr := f.serve(t, Options{
-							Gateway: gateway, Level: func() shard.Level { return level },
-							TimeOfDay: func() walltime.Span { return walltime.Exactly(shard.WallTime(now.Load())) },
-						})
-						return dial(t, addr)
-					}
-					connect().play(asIoredis + "WATCH {u}a => +OK")
-					now.Add(markLife.Milliseconds())
-					connect().play(script)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, gateway := range []bool{false, true} {
+				f := newFake()
+				var now atomic.Int64
+				now.Store(markPeriod.Milliseconds() - 1)
+				connect := func() *client {
+					_, addr := f.serve(t, Options{
+						Gateway:   gateway,
+						TimeOfDay: func() walltime.Span { return walltime.Exactly(shard.WallTime(now.Load())) },
+					})
+					return dial(t, addr)
 				}
-			})
-		}
+				connect().play(asIoredis + "WATCH {u}a => +OK")
+				now.Add(markLife.Milliseconds())
+				connect().play(script)
+			}
+		})
 	}
 }
 

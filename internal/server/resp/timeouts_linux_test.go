@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/link"
-	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -160,7 +159,7 @@ func TestAPromptHalfCloseBehindSlowReadsIsNoTimeout(t *testing.T) {
 	t.Parallel()
 	u := newUnserved(t, Options{})
 	node := &longShards{fakeCluster: u.fake}
-	u.server, _ = node.serve(t, Options{Local: node, Level: func() shard.Level { return shard.Level3 }})
+	u.server, _ = node.serve(t, Options{Local: node})
 	u.send("PING\r\nDBSIZE\r\nSET a 1\r\n")
 	u.hangUp(t)
 	time.Sleep(quietTime / 5)

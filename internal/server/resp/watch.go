@@ -167,7 +167,7 @@ func (t *transaction) searchWatches(ctx context.Context, l *lane, watches []shar
 	case bad == nil:
 	case passing(bad):
 		return errLogUnread
-	case bad.Code == wire.Trimmed, bad.Code == wire.NoPerm && !l.traces(): // No log that it may read reaches back.
+	case bad.Code == wire.Trimmed, bad.Code == wire.NoPerm && !l.gateway: // No log that it may read reaches back.
 		t.broken = true
 	default:
 		return bad

@@ -114,19 +114,25 @@ func TestRefusalsTouchNothing(t *testing.T) {
 	}
 }
 
-func TestAnOlderLabelIsReplacedBeforeUse(t *testing.T) {
+// The release that wrote the folder can run on it again until a node has saved a level, which it does before it serves.
+func TestAnOlderLabelIsReplacedWithTheFirstLevel(t *testing.T) {
 	dir, first := used(t)
 	for _, name := range labelNames {
-		must(t, os.WriteFile(filepath.Join(dir, name), seal(fmt.Appendf(nil, `{"format":%d,"node":"n1","cluster":"c1"}`, 0)), 0o600))
+		must(t, os.WriteFile(filepath.Join(dir, name), seal([]byte(`{"format":1,"node":"n1","cluster":"c1"}`)), 0o600))
 	}
 	f := open(t, dir, vfs.Default)
-	boot(t, f)
-	for _, name := range labelNames {
-		text, err := f.readSealed(name, maxLabelBytes)
-		if must(t, err); !strings.Contains(string(text), `"format":1,`) || !f.Verified(first) {
-			t.Errorf("%s holds %s, and the old boot's being verified is %v", name, text, f.Verified(first))
+	wantLabels := func(format string) {
+		for _, name := range labelNames {
+			text, err := f.readSealed(name, maxLabelBytes)
+			if must(t, err); !strings.Contains(string(text), format) || !f.Verified(first) {
+				t.Errorf("%s holds %s, and the old boot's being verified is %v", name, text, f.Verified(first))
+			}
 		}
 	}
+	boot(t, f)
+	wantLabels(`"format":1,`)
+	must(t, f.RaiseLevels(shard.OldestLevels))
+	wantLabels(`"format":2,`)
 }
 
 func replaceWithCopy(path string) error {

@@ -96,8 +96,7 @@ func (f *Folder) readLabel() (damage, refusal error) {
 		copies[i] = found
 	}
 	f.label.Cluster, f.label.Levels = cmp.Or(copies[0].Cluster, copies[1].Cluster), copies[0].Max(copies[1].Levels)
-	// An older program must not open the folder once this one has written to it.
-	f.relabel = damage != nil || copies[0] != copies[1] || copies[0].Format < formatFor(f.label.Levels)
+	f.relabel = damage != nil || copies[0] != copies[1]
 	return damage, nil
 }
 
@@ -111,7 +110,7 @@ func (f *Folder) writeLabel() error {
 }
 
 func (f *Folder) saveLabel(l label) error {
-	l.Format = formatFor(l.Levels)
+	l.Format = Format
 	text, err := json.Marshal(l)
 	if err != nil {
 		return err

@@ -25,11 +25,3 @@ func (f *Folder) RaiseLevels(to shard.Levels) error {
 	f.label = next
 	return nil
 }
-
-// formatFor keeps a folder open to release 3b92399, which reads no levels, until the cluster has left that behind.
-func formatFor(levels shard.Levels) int {
-	if levels.Needs <= shard.Level1 {
-		return 1
-	}
-	return Format
-}

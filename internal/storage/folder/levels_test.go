@@ -12,22 +12,21 @@ import (
 
 func TestAFolderKeepsItsHighestLevels(t *testing.T) {
 	dir, first := used(t)
-	high := shard.Levels{Level: shard.Level2, Needs: shard.Level2}
+	high := shard.Levels{Level: shard.Level5, Needs: shard.Level5}
 	for _, step := range []struct {
 		give, want shard.Levels
-		format     string
 	}{
-		{shard.Levels{}, shard.Levels{}, `"format":1,`},
-		{shard.Levels{Needs: shard.Level2}, shard.Levels{Needs: shard.Level2}, `"format":2,`},
-		{high, high, `"format":2,`},
-		{shard.Levels{}, high, `"format":2,`},
+		{shard.Levels{}, shard.Levels{}},
+		{shard.Levels{Needs: shard.Level5}, shard.Levels{Needs: shard.Level5}},
+		{high, high},
+		{shard.Levels{}, high},
 	} {
 		f := open(t, dir, vfs.Default)
 		boot(t, f)
 		must(t, f.RaiseLevels(step.give))
 		for _, name := range labelNames {
 			text, err := f.readSealed(name, maxLabelBytes)
-			if must(t, err); !strings.Contains(string(text), step.format) || f.Levels() != step.want || !f.Verified(first) {
+			if must(t, err); !strings.Contains(string(text), `"format":2,`) || f.Levels() != step.want || !f.Verified(first) {
 				t.Errorf("after %+v, the folder has %+v, and %s holds %s", step.give, f.Levels(), name, text)
 			}
 		}

@@ -32,10 +32,9 @@ type Standing struct {
 	FreedSince shard.BootID `json:"freed_since,string,omitempty"`
 }
 
-// Freeing returns the standing to save before some copies are freed. Below Level4 it
-// keeps no list, since an earlier release could run again and free more.
-func (s Standing) Freeing(level shard.Level, ids ...shard.ID) Standing {
-	if since := cmp.Or(s.First, s.FreedSince); since != 0 && (level >= shard.Level4 || s.Freed != "") {
+// Freeing returns the standing to save before some copies are freed.
+func (s Standing) Freeing(ids ...shard.ID) Standing {
+	if since := cmp.Or(s.First, s.FreedSince); since != 0 {
 		s.Freed, s.FreedSince = s.Freed.With(ids...), since
 	}
 	s.First = 0

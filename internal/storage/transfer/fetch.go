@@ -72,7 +72,7 @@ func Fetch(ctx context.Context, dial Dial, install Begin,
 }
 
 // FetchFiles is Fetch for an empty copy, which takes most of the donor's files as they are. Its install
-// must be state.Store.BeginShipment, and the cluster must be at level 2.
+// must be state.Store.BeginShipment.
 // The files may hold what was deleted since the time that it returns, unless that is zero.
 func FetchFiles(ctx context.Context, dial Dial, install Begin,
 	id shard.ID, after shard.Position, received func(bytes int), allow func(shard.Point) error,

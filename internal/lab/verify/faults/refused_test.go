@@ -92,8 +92,8 @@ func awaitPeerRefusal(t *testing.T, c *devcluster.Cluster, old *devcluster.Node,
 func wantRefused(t *testing.T, release release, c *devcluster.Cluster) {
 	old, node, member := release.binary(), c.Nodes[2], c.Controls[2]
 	for p, onItsFolder := range map[*devcluster.Process]string{
-		node.Process: release.nodeRefusal,
-		member:       release.memberRefusal,
+		node.Process: "it was written by a newer version of Cascade",
+		member:       tooOld,
 	} {
 		p.Terminate()
 		before := contentsOf(t, p.Dir)
@@ -101,10 +101,8 @@ func wantRefused(t *testing.T, release release, c *devcluster.Cluster) {
 			t.Errorf("the release changed the folder of %s", p.Name)
 		}
 		wantSaid(t, old, p, t.TempDir(), tooOld)
-		refusedByPeers := func() { awaitPeerRefusal(t, c, node, release.level) }
-		if p == node.Process && release.level == shard.Level1 {
-			wantSaid(t, old, p, staleFolder(c), tooOld, refusedByPeers)
-		} else if p == node.Process {
+		refusedByPeers := func() { awaitPeerRefusal(t, c, node, shard.OldestLevel) }
+		if p == node.Process {
 			// It exits at the store's word, so only without the store is it sure to meet a peer.
 			cutOff := &devcluster.Process{Name: p.Name, Dir: p.Dir, Argv: slices.Clone(p.Argv)}
 			for i, word := range cutOff.Argv {

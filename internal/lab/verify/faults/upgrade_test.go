@@ -15,7 +15,6 @@ import (
 	"strings"
 	"testing"
 
-	goclient "github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
@@ -24,52 +23,27 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// release is one that this commit must be able to replace, process by process.
-type release struct {
-	commit string
-	level  shard.Level
-	// What its node and its control member say on a folder that has left it behind.
-	nodeRefusal, memberRefusal string
+// lastRelease is the one that this commit must be able to replace, process by process.
+const lastRelease = "6e8a728061817e2eef110f0b0fcadfe2c8ce37da"
 
-	programs string // The folder that buildRelease has filled.
-}
+// What "cascade status" says of a cluster that is still at its level, and what it says once the cluster has left it behind.
+const (
+	heldBack = "Feature level 4, held back from 5:\n  "
+	tooOld   = "this program is too old for the cluster, which needs feature level 5"
+)
 
-const tooOld = "this program is too old for the cluster, which needs feature level 5"
+// applications names the programs in testdata that run on a release's client.
+var applications = []string{"application", "collections"}
 
-var rollingReleases = []release{
-	{commit: "c8817e4433e34fdd1c48e80dbce97514867ae220", level: shard.Level3, nodeRefusal: "it was written by a newer version of Cascade", memberRefusal: tooOld},
-	{commit: "3b923998b1f89c905954ae17d84cc3bfcfb95459", level: shard.Level1, nodeRefusal: "it was written by a newer version of Cascade", memberRefusal: "identity.marks: is a directory"},
-}
+// release is the folder that buildRelease has filled.
+type release string
 
-func (r release) binary() string { return filepath.Join(r.programs, "cascade") }
+func (r release) program(name string) string { return filepath.Join(string(r), name) }
 
-// heldBack is how "cascade status" begins to say why the cluster is still at the release's level.
-func (r release) heldBack() string {
-	return fmt.Sprintf("Feature level %d, held back from 5:\n  ", r.level)
-}
-
-func eachRollingRelease(t *testing.T, test func(*testing.T, release)) {
-	for _, r := range rollingReleases {
-		t.Run(r.commit[:7], func(t *testing.T) {
-			r.programs = buildRelease(t, r.commit, r.applications()...)
-			test(t, r)
-		})
-	}
-}
-
-// applications names the programs in testdata that the release's client can run.
-func (r release) applications() []string {
-	if r.level < shard.Level3 {
-		return []string{"application"}
-	}
-	return []string{"application", "collections"}
-}
-
-// earlierReleases cannot run beside this one, which must still open all that they stored.
-var earlierReleases = []string{"99a384406d2297704ef4134bd152e848db2c9c79", "76475298dd11db0cdaadbe56f05c1201177a9304"}
+func (r release) binary() string { return r.program("cascade") }
 
 // buildRelease returns a folder with a release's cascade, and these applications, which use its client.
-func buildRelease(t *testing.T, commit string, applications ...string) string {
+func buildRelease(t *testing.T, commit string, applications ...string) release {
 	dir := t.TempDir()
 	run := func(in string, args ...string) {
 		t.Helper()
@@ -87,7 +61,7 @@ func buildRelease(t *testing.T, commit string, applications ...string) string {
 		build = append(build, "./cmd/"+name)
 	}
 	run(dir, build...)
-	return filepath.Join(dir, "bin")
+	return release(filepath.Join(dir, "bin"))
 }
 
 // startApplication returns once it is at work. stop returns its first failure.
@@ -118,6 +92,7 @@ func importRows(t *testing.T, c *devcluster.Cluster) dump {
 	file := filepath.Join(c.Dir, "rows")
 	err := errors.Join(os.WriteFile(file, lines, 0o600), cascade(t.Context(), c, "import", file, addrFlag(c)))
 	rows, exportErr := export(t.Context(), c, "before")
+	delete(rows.rows, "") // The line of homes has no key.
 	if err = errors.Join(err, exportErr); err != nil || len(rows.rows) != 20_000 {
 		t.Fatalf("the release stored %d rows: %v", len(rows.rows), err)
 	}
@@ -180,16 +155,15 @@ func (n *nemesis) changeHalfway(release release, order bool) {
 	})
 }
 
-func TestUpgradeFromEachReleaseFailsNoRequest(t *testing.T) { eachRollingRelease(t, testBothOrders) }
-
-func testBothOrders(t *testing.T, release release) {
+func TestUpgradeFromTheLastReleaseFailsNoRequest(t *testing.T) {
+	release := buildRelease(t, lastRelease, applications...)
 	t.Run("control members first", func(t *testing.T) {
 		t.Parallel()
 		testUpgrade(t, release, devcluster.Options{Nodes: 6, Spares: 1, Regions: 3, Secure: true}, func(n *nemesis) {
 			old := n.others()
 			n.restartControls(n.cluster.Controls...)
 			n.changeHalfway(release, true)
-			n.awaitStatus(release.heldBack() + "nodes n0, n1, n2, n3, n4, n5: last started with an older release")
+			n.awaitStatus(heldBack + "nodes n0, n1, n2, n3, n4, n5: last started with an older release")
 			n.restartInTurn(old)
 		})
 	})
@@ -198,35 +172,19 @@ func testBothOrders(t *testing.T, release release) {
 		testUpgrade(t, release, devcluster.Options{Nodes: 5, Spares: 1}, func(n *nemesis) {
 			n.rollingRestart()
 			n.changeHalfway(release, false)
-			n.awaitStatus(release.heldBack() + "control members c0, c1, c2: last started with an older release")
+			n.awaitStatus(heldBack + "control members c0, c1, c2: last started with an older release")
 			n.operate("level", "hold")
 			n.restartControls(n.cluster.Controls...)
 			n.goBackAndForth(release)
-			n.awaitStatus(release.heldBack() + "an operator holds it")
+			n.awaitStatus(heldBack + "an operator holds it")
 			n.operate("level", "release")
 		})
 	})
 }
 
-// wantNewWritesRefused takes a client of a cluster below level 3.
-func wantNewWritesRefused(t *testing.T, client *goclient.Client) {
-	for _, op := range []goclient.Op{goclient.HIncrByOp("hash", "n", 1), goclient.PublishOp("channel", nil)} {
-		async := make(chan error, 1)
-		client.BatchAsync(func(_ goclient.Written, err error) { async <- err }, op)
-		_, direct := client.Batch(t.Context(), op)
-		for _, err := range []error{direct, <-async} {
-			if !errors.Is(err, goclient.ErrInvalid) || !strings.Contains(err.Error(), "feature level 3") {
-				t.Errorf("a write of level 3 got %v", err)
-			}
-		}
-	}
-}
-
 func testUpgrade(t *testing.T, release release, shape devcluster.Options, upgrade func(*nemesis)) {
 	shape.Binary, shape.Shards, shape.Controls, shape.Fanout = release.binary(), 4, 3, 2
-	if release.level >= shard.Level3 {
-		shape.Homes = []shard.Region{"r0"}
-	}
+	shape.Homes = []shard.Region{"r0"}
 	cluster := devclustertest.Start(t, shape)
 	rows := importRows(t, cluster)
 	copyFolder(t, cluster.Nodes[2], staleFolder(cluster))
@@ -234,16 +192,13 @@ func testUpgrade(t *testing.T, release release, shape devcluster.Options, upgrad
 		p.Argv[0] = devclustertest.Binary(t) // From its next start on.
 	}
 	var stops []func() error
-	for _, name := range release.applications() {
-		stops = append(stops, startApplication(t, filepath.Join(release.programs, name), cluster))
+	for _, name := range applications {
+		stops = append(stops, startApplication(t, release.program(name), cluster))
 	}
-	var archive *archiver
-	if release.level >= shard.Level3 {
-		archive = startArchiver(t, release.binary(), cluster)
-	}
+	archive := startArchiver(t, release.binary(), cluster)
 	options := workload.Options{
 		Addr: strings.Join(cluster.Addrs(), ","), Credentials: cluster.ClientCredentials(),
-		Path: filepath.Join(cluster.Dir, "history"), Seed: 1, Clients: 8, OldNodes: release.level == shard.Level1,
+		Path: filepath.Join(cluster.Dir, "history"), Seed: 1, Clients: 8,
 	}
 	scenario := Scenario{play: func(n *nemesis) {
 		client := n.recorder.Client()
@@ -256,9 +211,7 @@ func testUpgrade(t *testing.T, release release, shape devcluster.Options, upgrad
 				return err
 			}))
 		}
-		if wantLevel(release.level); release.level < shard.Level3 {
-			wantNewWritesRefused(t, client)
-		}
+		wantLevel(shard.OldestLevel)
 		upgrade(n)
 		n.awaitStatus("Feature level 5\n")
 		wantLevel(shard.NewestLevel)
@@ -266,10 +219,9 @@ func testUpgrade(t *testing.T, release release, shape devcluster.Options, upgrad
 	err := workload.Record(t.Context(), options, healLimit, func(r *workload.Recorder) error {
 		return Run(t.Context(), cluster, r, scenario, 0, slog.New(slog.NewTextHandler(t.Output(), nil)))
 	})
-	if archive != nil { // This commit's archiver goes on with the release's archive, while the applications write.
-		archive.stop(t)
-		archive = startArchiver(t, devclustertest.Binary(t), cluster)
-	}
+	// This commit's archiver goes on with the release's archive, while the applications write.
+	archive.stop(t)
+	archive = startArchiver(t, devclustertest.Binary(t), cluster)
 	for _, stop := range stops {
 		if err := stop(); err != nil {
 			t.Errorf("the release's client: %v", err)
@@ -281,47 +233,12 @@ func testUpgrade(t *testing.T, release release, shape devcluster.Options, upgrad
 	if _, err := judge(options.Path); err != nil {
 		t.Error(err)
 	}
-	if archive != nil {
-		archive.stop(t)
-		wantArchived(t, cluster)
-	}
+	archive.stop(t)
+	wantArchived(t, cluster)
 	wantRefused(t, release, cluster)
 	got, err := export(t.Context(), cluster, "after")
 	maps.DeleteFunc(got.rows, func(key string, _ []byte) bool { return !strings.HasPrefix(key, "{stored-") })
 	if err := errors.Join(err, got.equals(rows)); err != nil {
 		t.Error(err)
-	}
-}
-
-// The fixtures are copies, whose control folders are set aside. Here every folder is opened where it was written.
-func TestAStoppedClusterOfAnEarlierReleaseStartsWhole(t *testing.T) {
-	for _, commit := range earlierReleases {
-		t.Run(commit[:7], func(t *testing.T) {
-			t.Parallel()
-			release := buildRelease(t, commit)
-			c := devclustertest.Start(t, devcluster.Options{Binary: filepath.Join(release, "cascade"), Nodes: 4, Shards: 4, Controls: 3})
-			rows := importRows(t, c)
-			for _, p := range c.Processes() {
-				p.Kill()
-			}
-			for _, p := range c.Processes() {
-				p.Argv[0] = devclustertest.Binary(t)
-				if err := p.Restart(); err != nil {
-					t.Fatal(err)
-				}
-			}
-			devclustertest.WaitReady(t, c)
-			got, err := export(t.Context(), c, "after")
-			if err := errors.Join(err, got.equals(rows)); err != nil {
-				t.Error(err)
-			}
-			for _, node := range c.Nodes {
-				awaitLog(t, node.Process, `msg="the cluster's feature level"`)
-			}
-			client := exec.CommandContext(t.Context(), filepath.Join(release, "cascade"), "get", "key", addrFlag(c))
-			if out, err := client.CombinedOutput(); err == nil || !strings.Contains(string(out), "upgrade the caller") {
-				t.Errorf("the release's client ended with %v: %s", err, out)
-			}
-		})
 	}
 }

@@ -41,35 +41,33 @@ func awaitOutput(t *testing.T, binary string, c *devcluster.Cluster, want string
 }
 
 func TestAReleaseStillStartsWhileAnUpgradedNodeIsDown(t *testing.T) {
-	eachRollingRelease(t, func(t *testing.T, release release) {
-		c := devclustertest.Start(t, devcluster.Options{Binary: release.binary(), Nodes: 5, Shards: 2})
-		current, last, down := devclustertest.Binary(t), c.Nodes[0], c.Nodes[4]
-		for _, p := range append(processes(c.Nodes[1:]), c.Controls...) {
-			restartWith(t, current, p)
-			devclustertest.WaitReady(t, c)
-		}
-		awaitOutput(t, current, c, release.heldBack()+"node n0: last started", "status", addrFlag(c))
-		down.Kill()
-		restartWith(t, current, last.Process)
-		awaitOutput(t, current, c, release.heldBack()+"node n4: not heard from", "status", addrFlag(c))
-		time.Sleep(2 * time.Second) // The planner tries twice a second.
-		restartWith(t, release.binary(), last.Process, down.Process)
+	release := buildRelease(t, lastRelease)
+	c := devclustertest.Start(t, devcluster.Options{Binary: release.binary(), Nodes: 5, Shards: 2})
+	current, last, down := devclustertest.Binary(t), c.Nodes[0], c.Nodes[4]
+	for _, p := range append(processes(c.Nodes[1:]), c.Controls...) {
+		restartWith(t, current, p)
 		devclustertest.WaitReady(t, c)
-	})
+	}
+	awaitOutput(t, current, c, heldBack+"node n0: last started", "status", addrFlag(c))
+	down.Kill()
+	restartWith(t, current, last.Process)
+	awaitOutput(t, current, c, heldBack+"node n4: not heard from", "status", addrFlag(c))
+	time.Sleep(2 * time.Second) // The planner tries twice a second.
+	restartWith(t, release.binary(), last.Process, down.Process)
+	devclustertest.WaitReady(t, c)
 }
 
 func TestAReleaseStillRecoversAfterThisCommitHasRebuiltTheStore(t *testing.T) {
-	eachRollingRelease(t, func(t *testing.T, release release) {
-		c := devclustertest.Start(t, devcluster.Options{Binary: release.binary(), Nodes: 4, Shards: 2})
-		member, store := c.Controls[0], "--control="+c.ControlAddrs[0]
-		member.Kill()
-		if err := errors.Join(os.RemoveAll(member.Dir), member.Restart()); err != nil {
-			t.Fatal(err)
-		}
-		awaitOutput(t, devclustertest.Binary(t), c, "cascade recover", "status", addrFlag(c))
-		awaitOutput(t, devclustertest.Binary(t), c, "", "recover", store)
-		awaitOutput(t, release.binary(), c, "Healthy", "status", addrFlag(c))
-		awaitOutput(t, release.binary(), c, "", "recover", store)
-		awaitOutput(t, release.binary(), c, "", "rebalance", "pause", store)
-	})
+	release := buildRelease(t, lastRelease)
+	c := devclustertest.Start(t, devcluster.Options{Binary: release.binary(), Nodes: 4, Shards: 2})
+	member, store := c.Controls[0], "--control="+c.ControlAddrs[0]
+	member.Kill()
+	if err := errors.Join(os.RemoveAll(member.Dir), member.Restart()); err != nil {
+		t.Fatal(err)
+	}
+	awaitOutput(t, devclustertest.Binary(t), c, "cascade recover", "status", addrFlag(c))
+	awaitOutput(t, devclustertest.Binary(t), c, "", "recover", store)
+	awaitOutput(t, release.binary(), c, "Healthy", "status", addrFlag(c))
+	awaitOutput(t, release.binary(), c, "", "recover", store)
+	awaitOutput(t, release.binary(), c, "", "rebalance", "pause", store)
 }

@@ -31,9 +31,6 @@ type Options struct {
 	Gone    []string // Nodes that the sweep need not hear from.
 	// Gateways get clients of their own, beside those of the nodes.
 	Gateways []Gateway
-	// OldNodes says that some nodes run release 3b92399. Their Redis clients are spared
-	// the requests that it is known to get wrong.
-	OldNodes bool
 	// Anywhere says that the clients may be in any of the cluster's regions.
 	Anywhere bool
 

@@ -135,7 +135,7 @@ func (d *respDriver) placeAt(op *history.Op, shardAndPosition []reply) error {
 
 // withReadOptions asks for an op's age. A read with no option has age 0, unless the connection is READONLY.
 func (d *respDriver) withReadOptions(op *history.Op, args ...string) []string {
-	if op.MaxAge == 0 && !op.Is(history.Local) && !d.readOnly && !d.options.OldNodes {
+	if op.MaxAge == 0 && !op.Is(history.Local) && !d.readOnly {
 		return args
 	}
 	if op.After != 0 {
