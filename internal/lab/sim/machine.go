@@ -16,6 +16,9 @@ const (
 	writePrice     = 15 * time.Microsecond // To take one attempt, and answer it.
 	fsyncPrice     = 300 * time.Microsecond
 	tickPrice      = time.Microsecond      // For the timers of one copy. A member's take twice that, and a primary's four times.
+	reviewPrice    = 4 * time.Microsecond  // For a review of a sync set that no tick has paid for.
+	lookupPrice    = 60 * time.Nanosecond  // For each look at a witness's answer.
+	handshakePrice = time.Millisecond      // At each end of a new connection.
 	receiptPrice   = time.Microsecond      // To index one.
 	requestPrice   = 280 * time.Nanosecond // To sieve its id.
 	recordPrice    = 5 * time.Microsecond  // For each shard in a call to the control store, or in a save of intents.
@@ -76,7 +79,12 @@ func (p *process) chargeStep() {
 	n.charge(framePrice, int(heard.Frames-p.paidFor.Frames))
 	n.charge(readPrice, int(heard.Messages-p.paidFor.Messages))
 	n.charge(itemPrice, int(heard.Items-p.paidFor.Items))
-	if p.paidFor = heard; !p.core.Ticked() {
+	effort := p.core.Effort()
+	n.charge(lookupPrice, effort.Lookups-p.paidEffort.Lookups)
+	reviews := effort.Reviews - p.paidEffort.Reviews
+	p.paidFor, p.paidEffort = heard, effort
+	if !p.core.Ticked() {
+		n.charge(reviewPrice, reviews)
 		return
 	}
 	for _, t := range p.cluster.truths {

@@ -216,6 +216,8 @@ func (w *network) carry(l *link, lane *lane, frame []byte) {
 	c := w.cluster
 	if lane.arrivesAt < w.dialsFrom {
 		lane.freeAt = c.now.add(2 * dialTrips * l.delay)
+		l.from.charge(handshakePrice, l.connections())
+		l.to.charge(handshakePrice, l.connections())
 	}
 	lane.freeAt = max(lane.freeAt, c.now).add(time.Duration(len(frame)) * byteTime)
 	if up := &l.from.uplink; up.byteTime > 0 && (up.nearToo || l.from.Region != l.to.Region) {
@@ -289,6 +291,14 @@ func (w *network) discardUnread(n *node) {
 			lane.unread, lane.inInbox = lane.unread-lane.inInbox, 0
 		}
 	}
+}
+
+// connections returns how many a lane starts with.
+func (l *link) connections() int {
+	if l.from.Region != l.to.Region {
+		return 2
+	}
+	return 1
 }
 
 func (l *link) hold() { l.held = [wire.Lanes]bool{true, true, true} }

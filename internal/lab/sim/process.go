@@ -48,6 +48,7 @@ type process struct {
 	takeovers
 	workers
 	paidFor    wire.Tally
+	paidEffort replica.Effort
 	touched    []shard.ID       // In this step.
 	oldSieved  map[shard.ID]int // Like the next.
 	oldIndexed map[shard.ID]int // Of the cluster's oldReceipts.

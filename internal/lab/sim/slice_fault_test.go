@@ -11,7 +11,10 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-var sliceHiccup = flag.Duration("slice.hiccup", 200*time.Millisecond, "the longest that a machine stands still in TestTimeline")
+var (
+	sliceHiccup = flag.Duration("slice.hiccup", 200*time.Millisecond, "the longest that a machine stands still in TestTimeline")
+	sliceCores  = flag.Float64("slice.cores", usualCores, "the cores of a machine in TestTimeline, whose load is in proportion")
+)
 
 const (
 	// The store's leader is in eu-west, and a majority of five members in five regions is 70 ms from there, or 125 without us-east.
@@ -45,10 +48,40 @@ func TestTimeline(t *testing.T) {
 	if *sliceFault == "" {
 		t.Skip("needs -slice.fault")
 	}
-	s := newSlice(t, Seed(max(*seedFlag, 1)), shape{nodes: 63, shards: *sliceShards, hosts: 4})
+	x := newTimeline(t, *sliceShards, *sliceHiccup)
+	x.run(*sliceFault, *sliceCores, min(*sliceFor, 6*time.Second))
+	s := x.slice
+	if *sliceEvents {
+		s.printEvents()
+	}
+	slices.Sort(x.lags)
+	worst := int(sliceWrites * (1 - x.withheld) * lagSampled * 25 / 100) // The p99 of 25 s, of which the rest is calm.
+	fmt.Println("RESULT", *sliceFault, x.steps, "gap", x.gap.Milliseconds(), "lag", x.lags[len(x.lags)-worst].Milliseconds(), "epoch", s.store.config(0).Epoch)
+	if s.err != nil {
+		t.Fatal(s.err)
+	}
+}
+
+// The members' machines are nearly full in calm, so all of a failover's work adds to its length.
+func TestAFailoverOfBusyMembersTakesUnderTwoSeconds(t *testing.T) {
+	for _, fault := range []string{"primary", "secondary"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			x := newTimeline(t, 86, 0)
+			x.run(fault, 0.15, 4*time.Second)
+			if x.err != nil || x.gap > 2*time.Second || x.sets() != 1 || x.writable() < 100 || x.store.config(0).Epoch != 2 {
+				t.Errorf("the gap was %v, with the steps %v, and left %d sync sets and the epoch %d: %v", x.gap, x.steps, x.sets(), x.store.config(0).Epoch, x.err)
+			}
+		})
+	}
+}
+
+// newTimeline returns a group of 63 nodes that has settled. A lane that it has not used meanwhile must be dialled.
+func newTimeline(t *testing.T, shards int, hiccup time.Duration) *timeline {
+	s := newSlice(t, Seed(max(*seedFlag, 1)), shape{nodes: 63, shards: shards, hosts: 4})
 	s.store.region, s.store.swapTime = leaderRegion, quorumTrip
 	for _, m := range s.machines {
-		m.hiccup(*sliceHiccup)
+		m.hiccup(hiccup)
 	}
 	for _, l := range slices.Concat(s.network.links...) {
 		if l.from.Region != l.to.Region {
@@ -56,26 +89,27 @@ func TestTimeline(t *testing.T) {
 		}
 	}
 	began := s.now
-	s.unloaded = true
+	s.withheld = 1
 	s.advance(settleFor)
-	s.unloaded, s.network.dialsFrom = false, began
-	x := &timeline{slice: s, answeredAt: map[shardFrom]moment{}}
-	s.onConfirmed = x.confirm
-	s.advance(time.Second / 2)
-	if s.inject(*sliceFault, usualCores); *sliceFault == "region" {
-		s.store.swapTime = cutQuorumTrip
+	s.network.dialsFrom = began
+	return &timeline{slice: s, answeredAt: map[shardFrom]moment{}}
+}
+
+// run leaves each machine some cores, and a load in proportion. It then injects a fault, and watches for a time.
+func (x *timeline) run(fault string, cores float64, watch time.Duration) {
+	for _, m := range x.machines {
+		m.cores = cores
+	}
+	x.withheld, x.onConfirmed = 1-cores/usualCores, x.confirm
+	x.oldReceipts = int(float64(x.oldReceipts) * (1 - x.withheld))
+	x.advance(time.Second / 2)
+	x.inject(fault, cores)
+	if fault == "region" {
+		x.store.swapTime = cutQuorumTrip
 	}
 	x.watchSteps()
-	s.advance(min(*sliceFor, 4*time.Second))
-	if *sliceEvents {
-		s.printEvents()
-	}
-	slices.Sort(x.lags)
-	worst := int(sliceWrites * lagSampled * 25 / 100) // The p99 of 25 s, of which the rest is calm.
-	fmt.Println("RESULT", *sliceFault, x.steps, "gap", x.gap.Milliseconds(), "lag", x.lags[len(x.lags)-worst].Milliseconds(), "epoch", s.store.config(0).Epoch)
-	if s.err != nil {
-		t.Fatal(s.err)
-	}
+	x.advance(watch)
+	x.gap = max(x.gap, x.now.sub(x.confirmedAt))
 }
 
 // hiccup stops a machine now and then, as a busy hypervisor does.

@@ -72,7 +72,7 @@ func (s *slice) forward(region shard.Region) {
 	f.refusals, f.order = make([]pace.Refusals, len(s.nodes)), s.seed.stream(string(region), "forwarder")
 	k := s.newClient(region)
 	k.every(time.Second*time.Duration(len(world.Regions))/sliceWrites, func() {
-		if s.unloaded {
+		if s.withheld > 0 && k.chance(s.withheld) {
 			return
 		}
 		id := shard.ID(k.rng.IntN(len(s.truths)))

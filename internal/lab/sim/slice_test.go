@@ -32,7 +32,7 @@ const (
 // slice is a group on finite processors in six regions, its load, and what that has seen.
 type slice struct {
 	*cluster
-	unloaded    bool // Its clients send nothing.
+	withheld    float64 // The share of their writes that its clients do not send.
 	confirmed   int
 	confirmedAt moment
 	gap         time.Duration // The longest without a confirmed write.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -50,6 +51,9 @@ func (c *Core) Leaving() bool { return c.host.Leaving }
 
 // Counts returns the protocol's totals.
 func (c *Core) Counts() wire.Counts { return c.host.Counts }
+
+// Effort returns the totals of the work that messages and ticks have set off.
+func (c *Core) Effort() replica.Effort { return c.host.Effort }
 
 // Heard returns how much other nodes have sent to this one.
 func (c *Core) Heard() wire.Tally { return c.scratch.decoder.Tally }

@@ -63,6 +63,12 @@ type World struct {
 	Observer  Observer
 }
 
+// Effort counts the work that one message can set off many times over. The simulator charges for it.
+type Effort struct {
+	Reviews int // Of a shard's sync set.
+	Lookups int // Of what one node has said about one shard.
+}
+
 // Host is what a node's copies share.
 type Host struct {
 	World
@@ -72,6 +78,7 @@ type Host struct {
 	Layout *placement.Layout
 	Peers  *peer.Table
 	Counts wire.Counts
+	Effort Effort
 
 	SmallCohort int // See syncset.DefaultSmallCohort.
 	// BootedAt is when the present boot began.

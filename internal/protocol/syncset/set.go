@@ -141,6 +141,7 @@ func (s *Set) Tick() {
 
 // Review acts on what is now known of the other nodes.
 func (s *Set) Review() {
+	s.host.Effort.Reviews++
 	config := s.copy.Config()
 	switch {
 	case s.host.Err != nil:
