@@ -30,6 +30,7 @@ type cohort struct {
 	ranking              ranking
 	roll                 roll
 	reservedAt           shard.Instant // See keepReserves.
+	linkedAt             shard.Instant // See keepWitnessLinks.
 	lead                 lead
 	invitedAt            map[shard.Member]shard.Instant
 	intake               intake

@@ -13,11 +13,14 @@ type question struct {
 }
 
 // beat is when a node's copies repeat their questions.
-type beat struct{ at shard.Instant }
+type beat struct {
+	at    shard.Instant
+	count int
+}
 
 func (b *beat) tick(now shard.Instant) {
 	if now.Sub(b.at) >= resendEvery-Tick/2 {
-		b.at = now
+		b.at, b.count = now, b.count+1
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 // the others, or either of them. A dial takes three round trips each way, and writes would wait for it.
 // Their round trips also show what to expect of a member in the same region.
 func (s *Set) keepReserves() {
+	s.keepWitnessLinks()
 	if at := s.cohort.reservedAt; at != 0 && s.host.Now.Sub(at) < reserveEvery {
 		return
 	}
@@ -34,21 +35,30 @@ func (s *Set) keepReserves() {
 	s.reserveOutside()
 }
 
-// reserveOutside keeps in touch with the others that the loss of the primary's region would leave. Those are
-// the nearest that could witness an intent (S10) with a few to spare, and the heads, which would need a source.
+// keepWitnessLinks pings each node that a claim would go to (S10), once in reserveEvery. Dialling a whole group
+// costs a member more than the rest of a failover does. The nodes take turns, so a new member dials only a few at a time.
+func (s *Set) keepWitnessLinks() {
+	const turns = int(reserveEvery / resendEvery)
+	c := s.cohort
+	if !s.onBeat() || c.linkedAt == s.host.Now {
+		return
+	}
+	c.linkedAt = s.host.Now
+	nodes := s.informants()
+	for i := s.node.beat.count % turns; i < len(nodes); i += turns {
+		if nodes[i] != s.host.Self.Node {
+			s.host.Peers.Get(nodes[i]).Watch(reserveEvery)
+		}
+	}
+}
+
+// reserveOutside keeps in touch with the heads that the loss of the primary's region would leave, since they would need a source.
 func (s *Set) reserveOutside() {
-	r := s.roll()
-	witnesses := witnessQuorum(r.witnesses) + firstOptions
-	for _, f := range r.checkers.followers {
-		if s.withPrimary(f.node) {
-			continue
-		}
-		p, rank := s.host.Peers.Get(f.node), slices.Index(s.host.Layout.Neighbours(s.copy.ID, f.node), f.node)
-		if witnesses--; witnesses >= 0 || rank == 0 {
-			p.Ping()
-		}
-		if rank == 0 {
-			s.openLanes(p)
+	for _, f := range s.roll().checkers.followers {
+		if !s.withPrimary(f.node) && slices.Index(s.host.Layout.Neighbours(s.copy.ID, f.node), f.node) == 0 {
+			head := s.host.Peers.Get(f.node)
+			head.Ping()
+			s.openLanes(head)
 		}
 	}
 }
