@@ -40,6 +40,9 @@ func (i Intent) Equal(other Intent) bool {
 
 // With returns an Intent that covers both.
 func (i Intent) With(other Intent) Intent {
+	if i.Covers(other) {
+		return i
+	}
 	both := Intent{Epoch: max(i.Epoch, other.Epoch), Lacked: max(i.Lacked, other.Lacked)}
 	for _, one := range []Intent{i, other} {
 		if one.Roster.Layout > both.Roster.Layout {

@@ -28,6 +28,7 @@ func (c *Core) Begin(now shard.Instant, wall shard.WallTime) {
 // used again, and the writes that wait in it are never answered.
 func (c *Core) End() (shard.Instant, error) {
 	host := c.host
+	c.sets.Judge()
 	if c.ticked = host.Now >= max(c.tickAt.Add(-EarlyTick), c.respiteUntil) && host.Err == nil; c.ticked {
 		c.tick()
 	}

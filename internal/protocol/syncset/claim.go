@@ -51,7 +51,7 @@ func (s *Set) onClaim(from *peer.Peer, m *wire.Claim) {
 func (s *Set) revise(intent shard.Intent, withdrawn bool) {
 	d := &s.declaration
 	d.intent, d.withdrawn, d.revised = intent, withdrawn, max(d.revised+1, s.host.Now)
-	d.since, d.claiming = s.host.Now, question{}
+	d.since, d.claiming, d.answers = s.host.Now, question{}, 0
 	s.testimonies.claims.note(s.host.Self, s.claim())
 	s.saveIntent(intent)
 }
@@ -68,12 +68,22 @@ func (s *Set) press(nodes []shard.NodeID) {
 	if d.intent.Plans != nil {
 		claim = &full
 	}
-	s.ask(&d.claiming, nodes, func(node shard.NodeID) bool {
-		if !slices.Contains(d.told, node) && !s.witnesses(node) {
-			d.told = append(d.told, node)
+	d.told = union(nodes, d.told)
+	s.ask(&d.claiming, nodes, func(node shard.NodeID) bool { return !s.witnesses(node) }, claim)
+}
+
+// union returns the nodes of two lists, and changes neither.
+func union(a, b []shard.NodeID) []shard.NodeID {
+	if slices.Equal(a, b) {
+		return a
+	}
+	both := slices.Clip(a)
+	for _, node := range b {
+		if !slices.Contains(a, node) {
+			both = append(both, node)
 		}
-		return !s.witnesses(node)
-	}, claim)
+	}
+	return both
 }
 
 // giveUp ends a change that is no longer wanted. A swap that was sent may still land, and only a
@@ -89,7 +99,7 @@ func (s *Set) giveUp() {
 	if d.claiming.due(s) {
 		asked := []shard.NodeID{config.Primary().Node}
 		if d.withdrawn {
-			asked = append(asked, d.told...)
+			asked = union(asked, d.told)
 		}
 		s.press(asked)
 	}

@@ -95,7 +95,7 @@ func (x *panel) witnessed(p *primary, commit shard.Position, named shard.Instant
 	}
 	_, enough := x.reach(func(s *seat) bool {
 		_, lacks := slices.BinarySearch(s.lacking, p.copy.ID)
-		return s.answered >= named && !lacks || p.testimonies.heard[s.peer.ID].Committed >= commit
+		return s.answered >= named && !lacks || p.testimony(s.peer.ID).Committed >= commit
 	})
 	return enough
 }
