@@ -158,7 +158,7 @@ func (c *Core) Deliver(from shard.NodeID, frame []byte) error {
 		}
 	}
 	if p.Leaving() != leaving {
-		c.review()
+		c.sets.ReviewSoon()
 	}
 	if err := d.Err(); err != nil {
 		return fmt.Errorf("frame from %s: %w", from, err)
@@ -212,11 +212,9 @@ func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
 }
 
 func (c *Core) onPong(from *peer.Peer, m *wire.Pong) {
-	awaited := c.sets.Awaits(from)
 	c.compareClocks(from, m)
-	if from.OnPong(m); awaited {
-		c.review()
-	}
+	from.OnPong(m)
+	c.sets.OnPong(from)
 	c.sight(from, m)
 }
 
@@ -306,7 +304,7 @@ func (c *Core) Closed(node shard.NodeID) {
 	p := c.host.Peers.Get(node)
 	news := !p.Down()
 	if p.Closed(); news {
-		c.review()
+		c.sets.ReviewSoon()
 	}
 }
 
@@ -364,7 +362,7 @@ func (c *Core) Leave() {
 			p.Ping()
 		}
 	}
-	c.review()
+	c.sets.ReviewSoon()
 }
 
 // Fail reports a failure of the disk. The node says nothing more.

@@ -29,6 +29,9 @@ func (c *Core) Begin(now shard.Instant, wall shard.WallTime) {
 func (c *Core) End() (shard.Instant, error) {
 	host := c.host
 	c.sets.Judge()
+	if c.sets.BeginReview() {
+		c.review()
+	}
 	if c.ticked = host.Now >= max(c.tickAt.Add(-EarlyTick), c.respiteUntil) && host.Err == nil; c.ticked {
 		c.tick()
 	}

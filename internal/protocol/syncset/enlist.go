@@ -59,7 +59,9 @@ func (s *Set) enlist() (full []shard.Member, hopeful bool) {
 	if !hopeful {
 		return nil, false
 	}
-	s.node.recruiting = s.node.recruiting || len(members) < shard.FullSet
+	if len(members) < shard.FullSet {
+		s.node.reviews.recruiting = true
+	}
 	ready := s.hearsStore() && len(members) == shard.FullSet
 	for _, m := range members[len(survivors):] {
 		j := s.enlisted(m)
@@ -96,7 +98,7 @@ func (s *Set) fill(members []shard.Member) (_ []shard.Member, hopeful bool) {
 		return !listed && (option.Lively() || !s.besideMember(option)) && (!regionLost || !s.withPrimary(option.ID)) && !s.node.benched(option.Member()) && !s.node.slowLink(option)
 	}
 	for len(members) < shard.FullSet {
-		best, undecided := firstAnswering(s.ranked(members).options, fit)
+		best, undecided := s.node.firstAnswering(s.ranked(members).options, fit)
 		if best == nil || undecided {
 			return members, undecided
 		}
@@ -107,13 +109,14 @@ func (s *Set) fill(members []shard.Member) (_ []shard.Member, hopeful bool) {
 }
 
 // firstAnswering pings the first few options that fit. It returns the first that answers, and whether a better one still may.
-func firstAnswering(options []*peer.Peer, fit func(*peer.Peer) bool) (best *peer.Peer, undecided bool) {
+func (n *Node) firstAnswering(options []*peer.Peer, fit func(*peer.Peer) bool) (best *peer.Peer, undecided bool) {
 	asked := 0
 	for _, option := range options {
 		if !fit(option) {
 			continue
 		}
-		if option.Watch(pingEvery); option.Lively() {
+		n.seek(option)
+		if option.Lively() {
 			return option, asked > 0
 		}
 		if !unreachable(option) {

@@ -162,7 +162,7 @@ func (p *primary) reviewMembers() {
 func (p *primary) prepareEviction(o *other) {
 	if p.hearsStore(); o.stage == listed && o.fault == sound {
 		staying := slices.DeleteFunc(slices.Clone(p.copy.Config().Members), func(m shard.Member) bool { return m == o.Member })
-		firstAnswering(p.ranked(staying).options, func(option *peer.Peer) bool { return !p.besideMember(option) })
+		p.node.firstAnswering(p.ranked(staying).options, func(option *peer.Peer) bool { return !p.besideMember(option) })
 	}
 }
 

@@ -29,7 +29,7 @@ func (s *Set) scoutFor(members []shard.Member) {
 		}
 	}
 	var best *peer.Peer
-	s.scouting.search.watch(s.host.Now, func(option *peer.Peer) bool {
+	s.scouting.search.watch(s.node, func(option *peer.Peer) bool {
 		if best == nil && option.Lively() {
 			best = option
 		}

@@ -107,10 +107,11 @@ func (s *search) inReach(now shard.Instant) []*peer.Peer {
 
 // watch keeps pinging the options in reach, best first, until a few will do. Pinging
 // all the others as well would cost a large group's primary more than its writes do.
-func (s *search) watch(now shard.Instant, willDo func(*peer.Peer) bool) {
+func (s *search) watch(n *Node, willDo func(*peer.Peer) bool) {
 	found := 0
-	for _, option := range s.inReach(now) {
-		if option.Watch(pingEvery); willDo(option) {
+	for _, option := range s.inReach(n.host.Now) {
+		n.seek(option)
+		if willDo(option) {
 			if found++; found == firstOptions {
 				return
 			}

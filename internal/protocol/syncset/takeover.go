@@ -24,6 +24,11 @@ type opinion struct {
 	agreedAt shard.Instant // When it last said that it is lost too.
 }
 
+// stands reports that the other secondary has lately said that it has lost the primary too.
+func (o *opinion) stands(now shard.Instant, other *peer.Peer) bool {
+	return now.Sub(o.agreedAt) < witnessPatience+other.Allowance()+other.Slack()
+}
+
 // term says since when this node has known the config's primary. It spans changes
 // of the other members, so that making those does not excuse a primary's silence.
 type term struct {
@@ -190,7 +195,7 @@ func (s *Set) defersTo(other shard.Member, witness *peer.Peer) bool {
 func (s *Set) backedBy(other shard.Member, witness *peer.Peer, reason loss) bool {
 	now, doubt := s.host.Now, &s.suspicion
 	opinion := &doubt.opinion
-	if reason.gone() && s.cohort.large() { // That is true of all its shards, so any of them asks for all.
+	if reason.gone() { // That is true of all its shards, so any of them asks for all.
 		opinion = &s.cohort.opinion
 	}
 	if now.Sub(opinion.askedAt) >= Tick/2 {
@@ -198,7 +203,7 @@ func (s *Set) backedBy(other shard.Member, witness *peer.Peer, reason loss) bool
 		witness.Send(wire.Control, s.copy.ID, &wire.Suspect{Epoch: s.copy.Config().Epoch})
 	}
 	waited := now.Sub(doubt.since)
-	agreed := now.Sub(opinion.agreedAt) < witnessPatience+witness.Allowance()+witness.Slack()
+	agreed := opinion.stands(now, witness)
 	switch {
 	case s.defersTo(other, witness):
 		return false
@@ -305,8 +310,15 @@ func (s *Set) onOpinion(from *peer.Peer, epoch shard.Epoch, lost bool) {
 	switch {
 	case !s.isSecondaryIn(epoch) || !s.copy.Config().Has(from.Member()):
 	case lost:
-		s.suspicion.opinion.agreedAt, s.cohort.opinion.agreedAt = s.host.Now, s.host.Now
-		s.Review()
+		now := s.host.Now
+		if !s.cohort.opinion.stands(now, from) {
+			s.node.ReviewSoon()
+		}
+		news := !s.suspicion.opinion.stands(now, from)
+		s.suspicion.opinion.agreedAt, s.cohort.opinion.agreedAt = now, now
+		if news {
+			s.Review()
+		}
 	default: // It has heard the primary again.
 		s.suspicion.opinion.agreedAt, s.cohort.opinion.agreedAt = 0, 0
 	}
