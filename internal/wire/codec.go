@@ -31,6 +31,7 @@ type codec struct {
 	buf      []byte
 	decoding bool
 	failed   bool
+	skipsOwn bool           // See ownNumber.
 	passed   int            // The limit of a list that was too long, if any.
 	items    int            // The shards that its messages have listed.
 	spare    *[]shard.Entry // If not nil, decoded entries are appended here.
@@ -148,9 +149,13 @@ func (c *codec) entries(v *[]shard.Entry) {
 	}
 }
 
+func (c *codec) ownOfConfig(v *shard.Config) {
+	ownNumber(c, &v.Shard)
+	ownNumber(c, &v.Epoch)
+}
+
 func (c *codec) config(v *shard.Config) {
-	number(c, &v.Shard)
-	number(c, &v.Epoch)
+	c.ownOfConfig(v)
 	number(c, &v.Generation)
 	if c.decoding {
 		v.Members = nil // Configs are kept and shared, so theirs is never reused.

@@ -30,11 +30,14 @@ type Decoder struct {
 	slabs   []slab // By kind.
 	used    []kind
 	entries []shard.Entry
+
+	originals []original // Of this frame.
 }
 
 // slab holds the decoded messages of one kind, side by side.
 type slab interface {
 	next() Message
+	assign(to, from Message)
 	empty() bool
 	recycle()
 }
@@ -48,6 +51,8 @@ func (s *slabOf[T, P]) next() Message {
 	s.messages = slices.Grow(s.messages, 1)[:len(s.messages)+1]
 	return P(&s.messages[len(s.messages)-1])
 }
+
+func (*slabOf[T, P]) assign(to, from Message) { *to.(P) = *from.(P) }
 
 func (s *slabOf[T, P]) empty() bool { return len(s.messages) == 0 }
 
@@ -76,6 +81,8 @@ func (d *Decoder) Reset(frame []byte) {
 		d.slabs = make([]slab, len(constructors))
 	}
 	d.c = codec{buf: frame, decoding: true, spare: &d.entries}
+	clear(d.originals)
+	d.originals = d.originals[:0]
 	number(&d.c, &d.From)
 	d.Tally.Frames++
 }
@@ -102,6 +109,8 @@ func (d *Decoder) Next() (shard.ID, Message) {
 	var id shard.ID
 	number(&d.c, &k)
 	number(&d.c, &id)
+	repeats := k&repeatBit != 0
+	k &^= repeatBit
 	if int(k) >= len(constructors) {
 		d.c.fail()
 		return 0, nil
@@ -113,10 +122,20 @@ func (d *Decoder) Next() (shard.ID, Message) {
 		d.used = append(d.used, k)
 	}
 	m := d.slabs[k].next()
-	if m.walk(&d.c); d.c.failed {
+	if repeats {
+		d.readRepeat(k, m)
+		d.c.items++
+	} else {
+		if repeatableKinds[k] {
+			d.noteOriginal(k)
+		}
+		m.walk(&d.c)
+		d.Tally.Messages++
+	}
+	if d.c.failed {
 		return 0, nil
 	}
-	d.Tally.Messages, d.Tally.Items, d.c.items = d.Tally.Messages+1, d.Tally.Items+uint64(d.c.items), 0
+	d.Tally.Items, d.c.items = d.Tally.Items+uint64(d.c.items), 0
 	d.Tally.byKind[k]++
 	return id, m
 }

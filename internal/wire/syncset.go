@@ -103,6 +103,8 @@ type Inquiry struct{ Config shard.Config }
 
 func (m *Inquiry) walk(c *codec) { c.config(&m.Config) }
 
+func (m *Inquiry) walkOwn(c *codec) { c.ownOfConfig(&m.Config) }
+
 // Report answers an Inquiry about the config of Epoch.
 type Report struct {
 	Epoch shard.Epoch

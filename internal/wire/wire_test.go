@@ -219,10 +219,11 @@ func TestCheckNamesBadInput(t *testing.T) {
 func FuzzPeerFrame(f *testing.F) {
 	for _, m := range everyMessage() {
 		f.Add(encode(m))
+		f.Add(encodeWithRepeats(m, m))
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		first, _ := decode(frame)
-		if second, err := decode(encode(first...)); len(first) > 0 && (err != nil || !reflect.DeepEqual(first, second)) {
+		if second, err := decode(encodeWithRepeats(first...)); len(first) > 0 && (err != nil || !reflect.DeepEqual(first, second)) {
 			t.Errorf("%+v came back as %+v, %v", first, second, err)
 		}
 	})

@@ -14,6 +14,8 @@ func (m *Canvass) walk(c *codec) {
 	c.intent(&m.Intent)
 }
 
+func (m *Canvass) walkOwn(c *codec) { number(c, &m.Intent.Epoch) }
+
 // Testimony is what a copy says as a witness. It travels in a Deposition.
 type Testimony struct {
 	Asker     shard.BootID
@@ -30,11 +32,17 @@ func (m *Testimony) walk(c *codec) {
 	number(c, &m.Asker)
 	number(c, &m.Sent)
 	c.intent(&m.Intent)
-	number(c, &m.Highest)
-	number(c, &m.Committed)
+	ownNumber(c, &m.Highest)
+	ownNumber(c, &m.Committed)
 	c.flag(&m.Intact)
 	c.flag(&m.Swapping)
 	text(c, &m.Restart)
+}
+
+func (m *Testimony) walkOwn(c *codec) {
+	number(c, &m.Intent.Epoch)
+	number(c, &m.Highest)
+	number(c, &m.Committed)
 }
 
 // Claim is a Canvass that names nodes. It lets the proposer take its intent back.
@@ -104,7 +112,7 @@ func (c *codec) roster(v *shard.Roster) {
 }
 
 func (c *codec) intent(v *shard.Intent) {
-	number(c, &v.Epoch)
+	ownNumber(c, &v.Epoch)
 	number(c, &v.Lacked)
 	c.intentNodes(&v.Nodes)
 }

@@ -54,7 +54,11 @@ func (p *Peer) Member() shard.Member { return shard.Member{Node: p.ID, Boot: p.B
 
 // Send queues a message until the table's Flush. It keeps no reference to m.
 func (p *Peer) Send(lane wire.Lane, id shard.ID, m wire.Message) {
-	p.frames[lane].Add(p.table.local.Self.Boot, id, m)
+	if local := p.table.local; local.Level >= shard.Level5 {
+		p.frames[lane].AddOrRepeat(local.Self.Boot, id, m)
+	} else {
+		p.frames[lane].Add(local.Self.Boot, id, m)
+	}
 	if p.frames[lane].Len() >= wire.FullFrameBytes {
 		p.flush(lane)
 	}
