@@ -105,6 +105,39 @@ func TestT5AChildTakesNoSecondSnapshotBecauseItsParentsIsNewer(t *testing.T) {
 	`)
 }
 
+// The head's state is ahead of its log, so it comes back with no log. Its child lacks only the last few entries.
+const headWithoutALog = `
+	cluster
+	keep-log a b c
+	load 20ms
+	advance 2s
+	fsync f1,f2 10s
+	advance 200ms
+	flush f1
+`
+
+func TestT5ACopyWithDataWaitsForMembersThatStartLate(t *testing.T) {
+	tell(t, headWithoutALog+`
+		crash *
+		fsync f1,f2 500us
+		start f1 f2
+		advance 8s
+		start a b c
+		within 5s f1,f2.serving=yes
+		expect installed=none
+	`)
+}
+
+func TestT5ACopyThatCannotReachTheMembersTakesASnapshotFromOneThatCan(t *testing.T) {
+	tell(t, headWithoutALog+`
+		crash f1 f2
+		fsync f1,f2 500us
+		cut f2 a,b,c
+		start f1 f2
+		within 6s installed=f2 f2.serving=yes
+	`)
+}
+
 func TestT5ASnapshotSurvivesItsDonorsDeath(t *testing.T) {
 	tell(t, `
 		cluster nodes=6 keep=0

@@ -12,6 +12,7 @@ import (
 // candidate is what one copy knows of a possible parent.
 type candidate struct {
 	peer      *peer.Peer
+	member    bool       // The config lists its node.
 	outside   bool       // A member, and neither a shortcut nor above this follower in its region.
 	far       bool       // In another region.
 	offer     wire.Offer // Its Proven is on our clock.
@@ -42,6 +43,7 @@ func (b *Branch) listCandidates() {
 			if cand == nil {
 				cand = &candidate{peer: b.host.Peers.Get(node)}
 			}
+			cand.member = slices.Contains(members, node)
 			cand.outside = i >= len(inside) && i < len(inside)+len(sources)
 			cand.far = layout.RegionOf(node) != layout.RegionOf(self)
 			b.candidates = append(b.candidates, cand)

@@ -19,6 +19,8 @@ type rebuild struct {
 	unfed    bool // No parent has fed the copy since its last snapshot.
 	retryAt  shard.Instant
 	passedAt shard.Instant // Since when only nodes without the log have been ahead.
+	// servedSince is since when a source has had fresh proofs, while no member has answered.
+	servedSince shard.Instant
 	// summonedAt is when a primary last said that it cannot commit without this copy.
 	summonedAt shard.Instant
 }
@@ -44,10 +46,41 @@ func (b *Branch) reviewRebuild() bool {
 	case r.since == 0:
 	case c.Committed().Position >= r.atLeast || c.IsMember() || b.parentBoot != 0 && b.attachedAt >= r.since:
 		*r = rebuild{unfed: r.unfed}
+	case c.Committed().Position != 0 && !b.membersCannotHelp():
+		b.askMembers()
 	case now.Sub(r.since) > logSearch || now.Sub(r.since) > offerLife && !b.mayFindLog():
 		b.fetch(b.nearDonor(), replica.BehindSources)
 	}
 	return c.Frozen()
+}
+
+// membersCannotHelp reports that a member has said that its own log is too short. Otherwise the copy waits, since the
+// members may only be starting, and no copy serves before they do. That is so unless they serve, and this node cannot reach them.
+func (b *Branch) membersCannotHelp() bool {
+	r, now := &b.rebuild, b.host.Now
+	answers, served := false, false
+	for _, cand := range b.candidates {
+		if cand.member && !b.hasLog(cand) {
+			return true
+		}
+		answers = answers || cand.member && cand.offeredAt != 0 && now.Sub(cand.offeredAt) < logSearch
+		served = served || cand.offer.Proven > r.since && now.Sub(cand.offer.Proven) < logSearch
+	}
+	if answers || !served {
+		r.servedSince = 0
+	} else if r.servedSince == 0 {
+		r.servedSince = now
+	}
+	return r.servedSince != 0 && now.Sub(r.servedSince) > logSearch
+}
+
+// askMembers finds out how far back their logs reach, and whether the source that is too far ahead serves.
+func (b *Branch) askMembers() {
+	for _, cand := range b.candidates {
+		if cand.member || cand.peer.ID == b.rebuild.source {
+			b.probe(cand, checkEvery)
+		}
+	}
 }
 
 // mayFindLog reports that some candidate that could spare this copy a snapshot has yet to be tried.

@@ -190,3 +190,11 @@ func TestALongCopyKeepsToItsRate(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLogIsDurableBeforeTheState(t *testing.T) { // T6
+	n := nodeWithAnEntry(t)
+	succeed(t, n.state.Flush())
+	if unsynced := n.log.Unsynced(); n.state.Durable(0) != 1 || unsynced != 0 {
+		t.Errorf("the state is durable up to %d, and the log has %d bytes that are not", n.state.Durable(0), unsynced)
+	}
+}
