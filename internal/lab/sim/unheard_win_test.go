@@ -164,11 +164,12 @@ func TestAFailoverOutlastsARebootedJoinerAfterBothSecondariesFailed(t *testing.T
 // The holders change again while the swap is on its way. A proposer that runs on still names its first list.
 // One that restarts names another, and nobody can then tell whose witnesses its swap has stored.
 func TestS10AnUnheardWinMayLieBetweenTwoChangesOfHolders(t *testing.T) {
+	const goesBack = "isolate f1,f2,f3 \n rollback-silently b \n heal a,c,f4,f5,f6 b \n start b"
 	for name, c := range map[string]struct{ proposer, heir string }{
 		"its proposer runs on":                          {},
 		"its proposer restarts":                         {proposer: "restart a \n advance 3s"},
-		"its proposer runs on, and its heir goes back":  {heir: "rollback-silently b \n heal a,c,f4,f5,f6 b \n start b"},
-		"its proposer restarts, and its heir goes back": {"restart a \n advance 3s", "rollback-silently b \n heal a,c,f4,f5,f6 b \n start b"},
+		"its proposer runs on, and its heir goes back":  {heir: goesBack},
+		"its proposer restarts, and its heir goes back": {"restart a \n advance 3s", goesBack},
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, `

@@ -113,10 +113,10 @@ func (s *Set) accountsFor(m shard.Member, vouches shard.Vouches) bool {
 }
 
 // silentAmong returns the silent members and witnesses, and counts them with those that may have gone back.
-// Joiners count as members, even one that came with a later layout than the witnesses.
+// A later layout may have dropped some of them. Joiners count as members, even one that came with a later layout than the witnesses.
 func (s *Set) silentAmong(witnesses, joiners []shard.NodeID, vouches shard.Vouches) (silent []shard.NodeID, blind Blind) {
 	config := s.copy.Config()
-	for _, node := range s.informants() {
+	for _, node := range union(s.informants(), slices.Concat(witnesses, joiners)) {
 		listed, member := config.Listed(node)
 		switch {
 		case member && !s.accountsFor(listed, vouches):
