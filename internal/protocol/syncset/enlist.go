@@ -98,7 +98,12 @@ func (s *Set) fill(members []shard.Member) (_ []shard.Member, hopeful bool) {
 		return !listed && (option.Lively() || !s.besideMember(option)) && (!regionLost || !s.withPrimary(option.ID)) && !s.node.benched(option.Member()) && !s.node.slowLink(option)
 	}
 	for len(members) < shard.FullSet {
-		best, undecided := s.node.firstAnswering(s.ranked(members).options, fit)
+		options := s.ranked(members).options
+		if j := s.enlistedAmong(options); j != nil {
+			members = append(slices.Clip(members), j.Member)
+			continue
+		}
+		best, undecided := s.node.firstAnswering(options, fit)
 		if best == nil || undecided {
 			return members, undecided
 		}
@@ -106,6 +111,21 @@ func (s *Set) fill(members []shard.Member) (_ []shard.Member, hopeful bool) {
 	}
 	nodes := shard.Nodes(members)
 	return members, layout.Hosts(nodes) == shard.FullSet && !layout.Confined(s.copy.ID, nodes) && !s.lacksRegion(nodes)
+}
+
+// enlistedAmong returns an option that has been invited already, or nil. The takeover's own work makes that one late,
+// and another choice would need all its witnesses again. So it stays until it fails as a member would.
+func (s *Set) enlistedAmong(options []*peer.Peer) *enlistee {
+	for _, j := range s.enlistment.joiners {
+		if j.peer.Member() != j.Member || !slices.Contains(options, j.peer) {
+			continue
+		}
+		j.peer.Watch(pingEvery)
+		if !j.peer.Failed(primaryPatience, j.since) {
+			return j
+		}
+	}
+	return nil
 }
 
 // firstAnswering pings the first few options that fit. It returns the first that answers, and whether a better one still may.
