@@ -179,3 +179,21 @@ func TestALargeCohortFailsOverAndRecoversAsOne(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// The work for each pair of a shard and a witness is a few bytes and a few lookups.
+func TestS10ACohortHasOneClaimAndOneAnswerForEachWitness(t *testing.T) {
+	t.Parallel()
+	const nodes, shards = 40, 50
+	c := calmCluster(t, shape{nodes: nodes, shards: shards})
+	a := c.byID["a"].process.core
+	heard, effort := a.Heard(), a.Effort()
+	c.byID["c"].kill()
+	c.advance(200 * time.Millisecond)
+	if c.err != nil || c.sets() != 1 || c.store.config(0).Epoch != 2 || heardBy([]*node{c.byID["a"]}, "Deposition") < (nodes-3)*shards {
+		t.Fatalf("the sync set is %v: %v", c.store.config(0), c.err)
+	}
+	messages, lookups, reviews := a.Heard().Messages-heard.Messages, a.Effort().Lookups-effort.Lookups, a.Effort().Reviews-effort.Reviews
+	if messages >= nodes*shards || lookups > 10*nodes*shards || reviews > 10*shards {
+		t.Errorf("the primary read %d messages, looked up %d answers and reviewed %d shards", messages, lookups, reviews)
+	}
+}

@@ -62,15 +62,19 @@ func TestTimeline(t *testing.T) {
 	}
 }
 
-// The members' machines are nearly full in calm, so all of a failover's work adds to its length.
-func TestAFailoverOfBusyMembersTakesUnderTwoSeconds(t *testing.T) {
+// The primary's machine is 90% busy in calm, so all of a failover's work adds to its length.
+func TestS10BusyMembersOfALargeGroupFailOverInOneSwap(t *testing.T) {
 	for _, fault := range []string{"primary", "secondary"} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
 			x := newTimeline(t, 86, 0)
-			x.run(fault, 0.15, 4*time.Second)
-			if x.err != nil || x.gap > 2*time.Second || x.sets() != 1 || x.writable() < 100 || x.store.config(0).Epoch != 2 {
-				t.Errorf("the gap was %v, with the steps %v, and left %d sync sets and the epoch %d: %v", x.gap, x.steps, x.sets(), x.store.config(0).Epoch, x.err)
+			x.run(fault, 0.15, 2*time.Second)
+			if x.err != nil || x.sets() != 1 || x.writable() < 100 || x.store.config(0).Epoch != 2 || x.now.sub(x.confirmedAt) > time.Second {
+				t.Errorf("after 2 s and the steps %v, %d%% of the shards take writes, in %d sync sets and the epoch %d: %v",
+					x.steps, x.writable(), x.sets(), x.store.config(0).Epoch, x.err)
+			}
+			if whole := x.store.config(0); len(whole.Members) != shard.FullSet {
+				t.Errorf("the sync set is %v", whole)
 			}
 		})
 	}
