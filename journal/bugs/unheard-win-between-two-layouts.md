@@ -24,6 +24,8 @@ Both runs left a digest of zero, so the first guess was that a fix needs intents
 2. If a list is still unknown, the swap waits for every member and joiner.
 3. If one of those may have gone back with the store, only the unknown witnesses remember its takeover. So the swap then waits until every node of the cluster has vouched, or has been removed. With the first two parts alone, the story with a restarted proposer and a restored heir still lost its write.
 
+The first form of this fix counted only the present holders as silent, so it missed a proposed witness that the second layout had dropped. Its story passed by luck, because the restored heir still heard from that side. With that side cut off too, the story failed under 25 seeds of 25 until those were counted.
+
 A joiner can now come from a later layout than the list, so it counts as a member of the proposed config whether or not the list has it.
 
 **Cost.** A list is unknown only if a proposer restarted under another layout, or if two proposers had different ones and the holders have changed again. The waits also take a restart of the store in that same epoch.
