@@ -78,5 +78,6 @@ If the others have no quorum without it, a member waits 3 s for the promise of o
 With three and with five members, the store was upgraded from `6e8a7280` one member at a time, restarted whole while mixed, and taken back. A primary was killed at each of five stages. No write waited over 2 s, and no read was wrong. In the store of five, one start of the old release on the way back took 5.5 s, and every other under 2.8 s.
 
 Eight of the nine stops are narrower, and none is closed. Each begins with a recorded restart, which now takes a store that had no majority without the member. [The ninth](bugs/one-reboot-beside-a-dead-follower-stops-the-shard.md) took that already. Their stories restart the whole store, and still show.
+One was run on real processes, [three nodes of five](bugs/most-nodes-are-not-enough.md), with one control member of three killed and started. `6e8a7280` took no write within 20 s in three runs of three. This build took one after 0.2 s in all three. The others are narrower by reading.
 
 **Tests.** `TestRestoredMembersCannotVoteASwapAwayUnnoticed` plays the loss with three and five members. The other tests of `checkin_test.go` cover steps 2, 4 and 7 to 10. No test plays the paused rival of step 2 or the election of step 6.
