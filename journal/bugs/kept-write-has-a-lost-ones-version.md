@@ -22,6 +22,8 @@ The promoted copy has the same disk whether its last writes were confirmed or re
 
 This rule was built once before and dropped, because `cascade verify` then reported `exact-reads` and `applied-once`: a repeated write was told its position, and its key showed another version. That is the intended behaviour, so it was the checker that had to learn it. It now accepts an accepted loss's origin as the version of an earlier write, and nothing else. `TestOnlyAnAcceptedLossMayChangeAWritesVersion` plants the cases on both sides.
 
+The first build changed a version when a stopped cluster was copied and adopted, which `TestEveryFolderOpensWithItsDataWhole` caught. It had promoted a planned member that had not heard of the last commit. Among equal logs, `recover` now promotes the copy that knows most to be committed.
+
 **Cost.** After an accepted loss, the keys of the last writes have a version that no write was told, and a condition on the old one fails once.
 
 **Not covered.** The rule trusts what the copy knew to be committed. If a shard has already had two primaries, which takes [a fault that no store survives](../../docs/guarantees.md#what-no-store-survives), both histories have given out the same positions.

@@ -45,6 +45,15 @@ func byLog(a, b Copy, planned []shard.NodeID) int {
 	)
 }
 
+// byCommit orders two copies of the same log by how much they know to be committed.
+// The rest of a promoted log's rows get new versions, so that part should be short.
+func byCommit(a, b Copy) int {
+	if a.Last != b.Last {
+		return 0
+	}
+	return cmp.Compare(b.Committed.Position, a.Committed.Position)
+}
+
 // Proposal is how one shard would be recovered.
 type Proposal struct {
 	Stored shard.Config
@@ -92,7 +101,12 @@ func (p *Proposal) choose(s *survey.Survey) error {
 
 	planned, committed := s.Layout.Homes[p.Stored.Shard].Members, p.Committed()
 	slices.SortStableFunc(p.Copies, func(a, b Copy) int {
-		return cmp.Or(placement.First(!a.Tainted, !b.Tainted), placement.First(a.reaches(committed), b.reaches(committed)), byLog(a, b, planned))
+		return cmp.Or(
+			placement.First(!a.Tainted, !b.Tainted),
+			placement.First(a.reaches(committed), b.reaches(committed)),
+			byCommit(a, b),
+			byLog(a, b, planned),
+		)
 	})
 	primary, _ := s.Layout.Node(p.Copies[0].Member.Node)
 	partners := slices.DeleteFunc(slices.Clone(p.Copies), func(c Copy) bool {
