@@ -32,8 +32,11 @@ import (
 // The length is the header's, big-endian. The header is JSON. It and the entries are each compressed
 // with zstd. An entry's numbers are varints, and its bytes are the primary's own, after their length.
 
-// maxHeaderBytes keeps a damaged length from taking all memory.
-const maxHeaderBytes = 256 << 20
+// These keep a damaged length from taking all memory.
+const (
+	maxHeaderBytes   = 256 << 20
+	maxUnpackedBytes = 2 << 30
+)
 
 // segmentNumber counts a group's segments from 1, with no number left out.
 type segmentNumber int64
@@ -137,7 +140,7 @@ var (
 		return e
 	})
 	unpacker = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxUnpackedBytes))
 		return d
 	})
 )

@@ -60,7 +60,17 @@ func readDatabase(path string, read func(*bbolt.Tx) error) (err error) {
 		return err
 	}
 	defer db.Close()
-	return db.View(read)
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return db.View(func(tx *bbolt.Tx) error {
+		if err := checkPages(tx, file); err != nil {
+			return err
+		}
+		return read(tx)
+	})
 }
 
 // readBucket requires the keys to rise, and a search to find each.

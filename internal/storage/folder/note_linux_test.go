@@ -342,7 +342,8 @@ func FuzzNote(f *testing.F) {
 		f.Add(bytes.Repeat([]byte{1}, size))
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
-		dir := ownNotePlace(t)
+		ownNotePlace(t)
+		dir := dirInMemory(t) // A disk's syncs would take most of the time.
 		runUntil(t, dir, 0, 100)
 		for _, path := range []string{notes(t)[0], filepath.Join(notePlace(), "a"+noteSuffix), filepath.Join(notePlace(), "a.note1")} {
 			must(t, os.WriteFile(path, text, 0o600))

@@ -84,6 +84,7 @@ func decodeSummary(b []byte) *summary {
 		for i := range x.slots {
 			prev = slot{prev.position + shard.Position(next()), placeAt(prev.place.end()+address(next()), int(next()))}
 			x.slots[i] = prev
+			whole = whole && prev.place.start() < s.to && prev.place.end() <= s.to
 		}
 		s.shards = append(s.shards, x)
 	}

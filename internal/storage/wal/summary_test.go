@@ -23,7 +23,7 @@ type longLog struct {
 	closed, unlit image
 }
 
-func newLongLog(t *testing.T, entries int) *longLog {
+func newLongLog(t tester, entries int) *longLog {
 	v, fs := &longLog{owner: newOwner(t)}, vfs.NewCrashableMem()
 	v.summaryBytes = 64 << 10
 	v.open(fs, summaryBudget)
@@ -98,6 +98,16 @@ func TestAHarmedSummaryCostsNoEntry(t *testing.T) {
 			harm(files)
 			v.open(files.mount(t), summaryBudget).expect(v.model)
 			must(t, v.Close())
+		}
+	}
+}
+
+// A read would first take memory for the entry's whole size.
+func TestASummaryWithAnEntryBeyondItsEndIsIgnored(t *testing.T) {
+	for size, sound := range map[int]bool{100: true, 101: false, -1: false} {
+		s := summary{from: 1, to: 200, shards: []shardSummary{{slots: []slot{{1, placeAt(100, size)}}}}}
+		if (decodeSummary(s.encode()) != nil) != sound {
+			t.Errorf("with an entry of %d bytes, it was taken: %t", size, !sound)
 		}
 	}
 }
