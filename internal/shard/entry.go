@@ -82,8 +82,12 @@ type Receipt struct {
 // PackedOutcome is an Outcome as entries and receipts hold it.
 type PackedOutcome []byte
 
-// withReplies is added to the Failure of a packed outcome in which a reply follows each result.
-const withReplies Failure = 1 << 6
+// These are added to the Failure of a packed outcome.
+const (
+	withReplies  Failure = 1 << 6 // A reply follows each result.
+	withoutEntry Failure = 1 << 5 // See PackedOutcome.Unlogged.
+	outcomeFlags         = withReplies | withoutEntry
+)
 
 // Pack encodes o.
 func (o Outcome) Pack() PackedOutcome {
@@ -107,7 +111,7 @@ func (p PackedOutcome) HoldsData() bool {
 func (p PackedOutcome) Unpack() Outcome {
 	r := reader{rest: p}
 	first := Failure(r.number())
-	o := Outcome{Failure: first &^ withReplies}
+	o := Outcome{Failure: first &^ outcomeFlags}
 	for len(r.rest) > 0 {
 		result, reply := r.result(first)
 		if o.Results = append(o.Results, result); first&withReplies != 0 {

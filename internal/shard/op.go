@@ -116,7 +116,7 @@ type Write struct {
 	// Answered may be set if the ID is counted, and not a caller's own.
 	Answered Answered
 	// Repeat says that an earlier attempt may still be on its way. The primary
-	// then logs a failure too, so that the earlier attempt cannot succeed later.
+	// then logs a failure, or a write that changes nothing, so that the earlier attempt cannot succeed later.
 	Repeat bool
 	// Urgent says that more writes wait for this one's answer, so a busy primary
 	// does not hold it back to share a batch.

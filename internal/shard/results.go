@@ -4,7 +4,7 @@ package shard
 func (p PackedOutcome) Results(yield func(result int64, reply []byte) bool) {
 	r := reader{rest: p}
 	first := Failure(r.number())
-	for first&^withReplies == NoFailure && len(r.rest) > 0 {
+	for first&^outcomeFlags == NoFailure && len(r.rest) > 0 {
 		if !yield(r.result(first)) {
 			return
 		}
@@ -18,4 +18,18 @@ func (r *reader) result(first Failure) (result int64, reply []byte) {
 		reply = r.bytes()
 	}
 	return int64(zigzag>>1) ^ -int64(zigzag&1), reply
+}
+
+// Unlogged marks p as the outcome of a write that succeeded, changed nothing, and has no entry. It is for
+// an outcome that Pack has just returned, and for a sender whose write has an Answered. No other knows the mark.
+func (p PackedOutcome) Unlogged() PackedOutcome {
+	p[0] |= byte(withoutEntry)
+	return p
+}
+
+// Binds reports that the write's id is certainly in the log, so that every other attempt gets this outcome too.
+// Otherwise the outcome holds only if it answers a Repeat, or if no other attempt was sent (W2).
+func (p PackedOutcome) Binds() bool {
+	r := reader{rest: p}
+	return Failure(r.number())&^withReplies == NoFailure
 }

@@ -75,12 +75,12 @@ func (w *write) failedOnWatch(outcome shard.Outcome) bool {
 	return outcome.Failure == shard.ConditionFailed && watches(w.Ops[outcome.Results[0]])
 }
 
-// checkWatches fails if a write passed although a key that it watched as absent has existed since.
+// checkWatches fails if a write passed on an image although a key that it watched as absent has existed since.
 func (t *truth) checkWatches(im *image, w *write) {
 	for _, op := range w.Ops {
-		for at := im.prev; watches(op) && at != nil && at.point.Position >= shard.Position(op.Number); at = at.prev {
-			if at.rows[string(op.Key)].Exists() && !im.prev.rows[string(op.Key)].Exists() {
-				t.cluster.failf("W1: %v passed at %d, although %s existed at %d", w, im.point.Position, op.Key, at.point.Position)
+		for at := im; watches(op) && at != nil && at.point.Position >= shard.Position(op.Number); at = at.prev {
+			if at.rows[string(op.Key)].Exists() && !im.rows[string(op.Key)].Exists() {
+				t.cluster.failf("W1: %v passed after %d, although %s existed at %d", w, im.point.Position, op.Key, at.point.Position)
 			}
 		}
 	}

@@ -82,7 +82,7 @@ func (t *truth) checkEntry(im *image) {
 	if got := im.receipt.Outcome.Unpack(); w.failedOnWatch(got) {
 		want, outcome = im.prev.modelled(), got
 	} else if got.Failure == shard.NoFailure {
-		t.checkWatches(im, w)
+		t.checkWatches(im.prev, w)
 	}
 	switch {
 	case t.logged[id] != 0:
@@ -115,8 +115,8 @@ func (t *truth) checkInherited(w *write, by *node, position shard.Position, outc
 }
 
 // checkAnswer checks what a primary tells a client whose attempt arrived at since.
-func (t *truth) checkAnswer(w *write, position shard.Position, outcome shard.Outcome, since moment) {
-	c, im := t.cluster, t.imageAt(position)
+func (t *truth) checkAnswer(w *write, position shard.Position, packed shard.PackedOutcome, since moment) {
+	c, im, outcome := t.cluster, t.imageAt(position), packed.Unpack()
 	if im == nil {
 		if t.logged[w.ID] != position { // It may be from the tail that an operator promoted.
 			c.failf("P1: %v was confirmed at %d, which has not committed", w, position)
@@ -129,12 +129,15 @@ func (t *truth) checkAnswer(w *write, position shard.Position, outcome shard.Out
 		}
 		return
 	}
-	// A failure that was not logged is a linearizable read.
-	_, want := model(im.modelled(), w.Ops, position+1)
+	// A write that was not logged is a linearizable read.
+	after, want := model(im.modelled(), w.Ops, position+1)
 	if w.failedOnWatch(outcome) {
-		want = outcome
+		after, want = im.modelled(), outcome
+	} else if outcome.Failure == shard.NoFailure {
+		t.checkWatches(im, w)
 	}
-	if owed := t.committedBefore(since); outcome.Failure == shard.NoFailure || !sameOutcome(outcome, want) || position < owed {
+	unchanged := !packed.Binds() && maps.EqualFunc(after, im.modelled(), sameRow)
+	if owed := t.committedBefore(since); !unchanged || !sameOutcome(outcome, want) || position < owed {
 		c.failf("W1: %v was answered %v at position %d; that position gives %v, and %d had committed", w, outcome, position, want, owed)
 	}
 }

@@ -49,12 +49,12 @@ func (w *write) String() string {
 }
 
 // void reports that the client may be sure that the write changed nothing: every
-// attempt was refused for certain, or it was told of a failure.
+// attempt was refused for certain, or it was told of a failure, or of a success without an entry.
 func (w *write) void() bool {
 	if w.series != nil {
 		return w.series.doubtful == 0
 	}
-	return w.doubtful == 0 || w.result.Outcome != nil && w.result.Outcome.Unpack().Failure != shard.NoFailure
+	return w.doubtful == 0 || w.result.Outcome != nil && !w.result.Outcome.Binds()
 }
 
 // attempt sends a write to a node, and calls back with the answer if one comes.
@@ -112,7 +112,7 @@ func (c *cluster) answered(w *write, by *node, r writes.Result, since moment) {
 		return
 	}
 	if t := c.truths[w.shard]; !t.checkInherited(w, by, r.Position, r.Outcome.Unpack()) {
-		t.checkAnswer(w, r.Position, r.Outcome.Unpack(), since)
+		t.checkAnswer(w, r.Position, r.Outcome, since)
 	}
 }
 

@@ -53,20 +53,28 @@ func TestLostWriteIsRepeatedOnTheNewPrimary(t *testing.T) {
 }
 
 func TestLateConflictDoesNotAnswerForARepeat(t *testing.T) {
+	testLateAnswer(t, shard.Outcome{Failure: shard.ConditionFailed}.Pack())
+}
+
+func TestLateSuccessWithoutAnEntryDoesNotAnswerForARepeat(t *testing.T) {
+	testLateAnswer(t, shard.Outcome{Results: []int64{0}}.Pack().Unlogged())
+}
+
+func testLateAnswer(t *testing.T, late shard.PackedOutcome) {
 	f := newFakeCluster(t)
 	r := f.dialDirect(t, Options{})
-	holding := func(until <-chan struct{}, failure shard.Failure) behaviour {
+	holding := func(until <-chan struct{}, outcome shard.PackedOutcome) behaviour {
 		return func(req *wire.Request, response *wire.Response) bool {
 			if req.Verb == wire.Change && !isProbe(req) {
 				<-until
-				response.Outcome = shard.Outcome{Failure: failure}.Pack()
+				response.Outcome = outcome
 			}
 			return true
 		}
 	}
 	old, successor := make(chan struct{}), make(chan struct{})
-	f.nodes[0].behave(holding(old, shard.ConditionFailed))
-	f.nodes[2].behave(holding(successor, shard.NoFailure))
+	f.nodes[0].behave(holding(old, late))
+	f.nodes[2].behave(holding(successor, shard.Outcome{}.Pack()))
 	_, done := begin(r, put("k"), Plan{})
 	eventually(t, "n0 has the write", func() bool { return len(f.nodes[0].seen()) == 1 })
 	f.elect(2, "n2", "n1")

@@ -101,11 +101,15 @@ func (t *Term) recall(w *shard.Write) waiter {
 // log gives a write its entry (W1), unless it has changed nothing and no other attempt at it can be on its way.
 func (t *Term) log(w *shard.Write, e *evaluation) waiter {
 	draft := shard.Draft{Request: w.ID, Outcome: e.outcome.Pack(), Effects: e.effects}
-	if e.outcome.Failure != shard.NoFailure && !w.Repeat {
-		return t.unlogged(draft.Outcome)
-	}
 	if t.host.Level >= shard.Level5 {
 		draft.Answered = w.Answered
+	}
+	switch {
+	case w.Repeat: // Without an entry, the earlier attempt could still apply after this answer.
+	case e.outcome.Failure != shard.NoFailure:
+		return t.unlogged(draft.Outcome)
+	case len(e.effects) == 0 && draft.Answered != 0: // An older sender would believe this answer even after it had sent a repeat.
+		return t.unlogged(draft.Outcome.Unlogged())
 	}
 	// Only an id that a caller chose can be used twice, and such a write is always a Repeat.
 	if w.Repeat && !t.index.receipts.counted(w.ID) {

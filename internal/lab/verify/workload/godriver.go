@@ -126,6 +126,10 @@ func (d *goDriver) write(ctx context.Context, op *history.Op, requestID string) 
 	if len(written.Results) != len(ops) {
 		return malformed("got %d results for %d ops", len(written.Results), len(ops))
 	}
+	if requestID == "" && op.Kind == history.Delete && written.Results[0] == 0 {
+		// It may have no entry, and is held to what it then is: a linearizable read that found nothing (W1).
+		op.Kind, op.Items[0].Action = history.Get, history.Saw
+	}
 	for i, item := range items {
 		if item.Action == history.Added {
 			item.Value = history.Value(written.Results[i])
