@@ -24,6 +24,9 @@ type patched struct {
 	key     []byte
 	cleared bool // Nothing beneath shows through.
 	names   *patchNode
+	// unsorted are the latest changes, in order. They join names only when the collection is read,
+	// so that one large write costs the writes of other keys little.
+	unsorted []*patchNode
 }
 
 type patchedValue struct {
@@ -65,12 +68,25 @@ func (p *Patch) Apply(effect shard.Effect) {
 		p.nodes = make([]patchNode, 0, min(max(2*cap(p.nodes), least), most))
 	}
 	p.nodes = append(p.nodes, newPatchNode(key.Name(), patchedValue{effect.Value, effect.Kind == shard.PutElement}))
-	c.names = c.names.with(&p.nodes[len(p.nodes)-1])
+	c.unsorted = append(c.unsorted, &p.nodes[len(p.nodes)-1])
+}
+
+// sorted is find for a collection that is to be read.
+func (p *Patch) sorted(key []byte) *patched {
+	c := p.find(key)
+	if c == nil {
+		return nil
+	}
+	for _, n := range c.unsorted {
+		c.names = c.names.with(n)
+	}
+	c.unsorted = c.unsorted[:0]
+	return c
 }
 
 // Element lays the patch over that of beneath.
 func (p *Patch) Element(beneath Elements, key, name []byte) (value []byte, found bool) {
-	if c := p.find(key); c != nil {
+	if c := p.sorted(key); c != nil {
 		if n := c.names.above(name, true); n != nil && bytes.Equal(n.name, name) {
 			return n.value, n.found
 		} else if c.cleared {
@@ -82,7 +98,7 @@ func (p *Patch) Element(beneath Elements, key, name []byte) (value []byte, found
 
 // Walk lays the patch over that of beneath.
 func (p *Patch) Walk(beneath Elements, key []byte, w shard.Walk, visit func(name, value []byte) bool) {
-	c := p.find(key)
+	c := p.sorted(key)
 	if c == nil {
 		beneath.Walk(key, w, visit)
 		return
