@@ -58,6 +58,7 @@ type Response struct {
 	Clock    shard.Instant
 	Wall     shard.WallTime
 	Outlook  Outlook
+	Credits  Credits
 	Via      shard.NodeID // Comes with CutOff: a follower that has just heard from the primary, or empty.
 	// Uncommitted comes with Behind. The copy has proved that the position had not
 	// committed when the read arrived, so no other copy need be asked.
@@ -170,6 +171,8 @@ func (r *Response) walk(c *codec) {
 	case Renew, AgreedTime, Depart:
 	case Time:
 		number(c, &r.Clock)
+	case Grant:
+		c.credits(&r.Credits)
 	case Reach:
 		number(c, &r.Outlook)
 		text(c, &r.Via)

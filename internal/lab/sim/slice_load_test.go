@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/protocol/pace"
+	"github.com/cascade-kv/cascade/internal/protocol/credit"
 	"github.com/cascade-kv/cascade/internal/protocol/writes"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -16,9 +16,10 @@ const (
 	sliceWrites  = 4200 // A second.
 	forwardEvery = 4 * time.Millisecond
 	// A shard that has refused a write gets one every retryEvery, and a write waits for placeWithin.
-	retryEvery  = 250 * time.Millisecond
-	placeWithin = 3 * time.Second
-	readEvery   = 200 * time.Millisecond
+	retryEvery   = 250 * time.Millisecond
+	placeWithin  = 3 * time.Second
+	writeTimeout = 12 * time.Second
+	readEvery    = 200 * time.Millisecond
 )
 
 // askForRounds stands for the reads that find a copy stale.
@@ -54,8 +55,75 @@ type forwarder struct {
 	connection lane
 	lines      map[shard.ID]*line // Those that have writes.
 	configs    []shard.Config
-	refusals   []pace.Refusals // Of each node.
-	order      stream
+	links      map[*process]*forwarderLink
+}
+
+// forwarderLink is a forwarder's connection to one process, with the credits of both ends.
+type forwarderLink struct {
+	credit.Queue
+	account credit.Account
+	from    *forwarder
+	to      *process
+	waiting map[wire.CallID]*write
+	lastID  wire.CallID
+	leaving []leavingWrite
+}
+
+type leavingWrite struct {
+	*write
+	ticket credit.Ticket
+}
+
+func (s *slice) issuerOf(p *process) *credit.Issuer {
+	if s.issuers == nil {
+		s.issuers = map[*process]*credit.Issuer{}
+	}
+	if s.issuers[p] == nil {
+		s.issuers[p] = new(credit.Issuer)
+	}
+	return s.issuers[p]
+}
+
+func (f *forwarder) linkTo(p *process) *forwarderLink {
+	if f.links[p] == nil {
+		f.links[p] = &forwarderLink{from: f, to: p, waiting: map[wire.CallID]*write{}}
+		f.links[p].Window = credit.NewWindow(2*f.delay(f.node.Region, p.node.Region), true)
+	}
+	return f.links[p]
+}
+
+func (l *forwarderLink) add(w *write, ofShard int) {
+	f := l.from
+	l.lastID++
+	l.waiting[l.lastID] = w
+	own := credit.Write{ID: l.lastID, Deadline: shard.Instant(w.since.add(writeTimeout)), Late: f.now.sub(w.since) > time.Second, OfShard: ofShard}
+	if ticket := l.Add(own, f.instant()); ticket.Issued() {
+		l.Send(own.ID, ticket)
+	}
+}
+
+// Waits also hands a write back that a refusing primary has kept waiting.
+func (l *forwarderLink) Waits(id wire.CallID) bool {
+	f, w := l.from, l.waiting[id]
+	line := f.lines[w.shard]
+	waits := line != nil && line.to == l.to && line.sent[w] && (f.now.sub(w.since) <= placeWithin || !l.Refusing(f.instant()))
+	if !waits {
+		l.Refuse(id, credit.NoTime)
+	}
+	return waits
+}
+
+func (l *forwarderLink) Send(id wire.CallID, ticket credit.Ticket) {
+	l.leaving = append(l.leaving, leavingWrite{l.waiting[id], ticket})
+	delete(l.waiting, id)
+}
+
+func (l *forwarderLink) Refuse(id wire.CallID, _ credit.Reason) {
+	w := l.waiting[id]
+	if line := l.from.lines[w.shard]; line != nil && line.to == l.to {
+		delete(line.sent, w)
+	}
+	delete(l.waiting, id)
 }
 
 // line is a forwarder's writes to one shard.
@@ -69,7 +137,7 @@ type line struct {
 func (s *slice) forward(region shard.Region) {
 	forwarders, _ := s.layout.Forwarders(0, region)
 	f := &forwarder{slice: s, node: s.byID[forwarders[0]], lines: map[shard.ID]*line{}, configs: make([]shard.Config, len(s.truths))}
-	f.refusals, f.order = make([]pace.Refusals, len(s.nodes)), s.seed.stream(string(region), "forwarder")
+	f.links = map[*process]*forwarderLink{}
 	k := s.newClient(region)
 	k.every(time.Second*time.Duration(len(world.Regions))/sliceWrites, func() {
 		if s.withheld > 0 && k.chance(s.withheld) {
@@ -88,23 +156,19 @@ func (f *forwarder) flush() {
 	if f.after(forwardEvery, f.flush); f.node.process == nil || f.node.process.paused {
 		return
 	}
-	batches := make([][]*write, len(f.nodes))
-	ids := slices.Sorted(maps.Keys(f.lines))
-	if slices.ContainsFunc(f.refusals, func(r pace.Refusals) bool { return r.Rationed() }) {
-		// Shards come back in order, which a real forwarder's tries do not follow.
-		f.order.rng.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
-	}
-	for _, id := range ids {
+	for _, id := range slices.Sorted(maps.Keys(f.lines)) {
 		l := f.lines[id]
-		if due := f.due(id, l); len(due) > 0 {
-			batches[l.to.node.index] = append(batches[l.to.node.index], due...)
-		} else if len(l.waiting)+len(l.sent) == 0 {
+		for _, w := range f.due(id, l) {
+			f.linkTo(l.to).add(w, len(l.waiting)+len(l.sent))
+		}
+		if len(l.waiting)+len(l.sent) == 0 {
 			delete(f.lines, id)
 		}
 	}
-	for i, writes := range batches {
-		if len(writes) > 0 {
-			f.send(f.nodes[i].process, writes)
+	for _, n := range f.nodes {
+		if link := f.links[n.process]; link != nil {
+			link.Serve(link, f.instant())
+			f.send(link)
 		}
 	}
 }
@@ -115,7 +179,6 @@ func (f *forwarder) due(id shard.ID, l *line) []*write {
 		return nil
 	}
 	primary := f.byID[f.configs[id].Primary().Node]
-	refusals := &f.refusals[primary.index]
 	if to := primary.process; to != l.to {
 		l.waiting = append(slices.SortedFunc(maps.Keys(l.sent), func(a, b *write) int { return cmp.Compare(a.since, b.since) }), l.waiting...)
 		l.to, l.sent, l.nextTry = to, map[*write]bool{}, min(l.nextTry, f.now)
@@ -123,19 +186,12 @@ func (f *forwarder) due(id shard.ID, l *line) []*write {
 	for len(l.waiting) > 0 && f.now.sub(l.waiting[0].since) > placeWithin {
 		l.waiting = l.waiting[1:]
 	}
-	if len(l.waiting) == 0 || f.now < l.nextTry || !refusals.Admit(id, f.instant()) {
-		return nil
-	}
-	if l.to == nil { // The dial fails.
-		refusals.Refused(id, f.instant())
+	if len(l.waiting) == 0 || f.now < l.nextTry || l.to == nil { // With no process, the dial fails.
 		return nil
 	}
 	due := l.waiting
 	if l.nextTry != 0 {
 		due, l.nextTry = due[:1], f.now.add(retryEvery)
-	}
-	if len(due) > 1 && !refusals.Admit(id, f.instant()) {
-		due = due[:1]
 	}
 	for _, w := range due {
 		l.sent[w] = true
@@ -147,13 +203,17 @@ func (f *forwarder) due(id shard.ID, l *line) []*write {
 func (f *forwarder) learn(config shard.Config) {
 	if config.Epoch > f.configs[config.Shard].Epoch {
 		f.configs[config.Shard] = config
-		f.refusals[f.byID[config.Primary().Node].index].Changed(config.Shard, f.instant())
 	}
 }
 
 func (f *forwarder) instant() shard.Instant { return shard.Instant(f.now) }
 
-func (f *forwarder) send(p *process, frame []*write) {
+func (f *forwarder) send(link *forwarderLink) {
+	p, frame := link.to, link.leaving
+	if len(frame) == 0 {
+		return
+	}
+	link.leaving = nil
 	to, delay, answeredAt := p.node, f.delay(f.node.Region, p.node.Region), moment(0)
 	f.node.charge(framePrice, 1)
 	deliver := func() {
@@ -163,24 +223,36 @@ func (f *forwarder) send(p *process, frame []*write) {
 			request, since := w.Write, f.now
 			request.Repeat, w.doubtful = w.doubtful > 0, w.doubtful+1
 			p.core.Write(w.shard, &request, func(r writes.Result) {
-				if f.answered(w, to, r, since); answeredAt != f.now {
+				if f.answered(w.write, to, r, since); answeredAt != f.now {
 					answeredAt = f.now
 					to.charge(framePrice, 1)
 				}
-				f.after(delay, func() { f.take(w, to, r) })
+				credits, _ := f.issuerOf(p).Grant(&link.account, f.now.sub(since), f.instant())
+				f.after(delay, func() {
+					link.take(w, credits, r)
+					f.take(w.write, r)
+				})
 			})
 		}
 	}
 	f.after(delay, func() { p.inputFrom(&f.connection, deliver) })
 }
 
-func (f *forwarder) take(w *write, from *node, r writes.Result) {
+func (l *forwarderLink) take(w leavingWrite, credits wire.Credits, r writes.Result) {
+	f := l.from
 	f.learn(r.Config)
-	if refusals := &f.refusals[from.index]; r.Refusal != nil && r.Refusal.OfEveryWrite() && f.configs[w.shard].Primary().Node == from.ID {
-		refusals.Refused(w.shard, f.instant())
-	} else {
-		refusals.Served(w.shard, f.instant())
+	switch {
+	case r.Refusal == nil:
+		l.Granted(credits)
+		l.Confirmed(w.ticket, f.instant())
+	case r.Refusal.OfEveryWrite() && f.configs[w.shard].Primary().Node == l.to.node.ID:
+		l.RefusedAll(w.ticket, f.instant())
+	default:
+		l.Returned(w.ticket)
 	}
+}
+
+func (f *forwarder) take(w *write, r writes.Result) {
 	if r.Refusal == nil && !w.done {
 		w.done, f.confirmed = true, f.confirmed+1
 		f.gap, f.confirmedAt = max(f.gap, f.now.sub(f.confirmedAt)), f.now

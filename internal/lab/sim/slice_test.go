@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/protocol/credit"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -32,6 +33,7 @@ const (
 // slice is a group on finite processors in six regions, its load, and what that has seen.
 type slice struct {
 	*cluster
+	issuers     map[*process]*credit.Issuer
 	withheld    float64 // The share of their writes that its clients do not send.
 	confirmed   int
 	confirmedAt moment

@@ -34,7 +34,7 @@ type Line struct {
 func NewLine() *Line { return &Line{places: make(chan struct{}, max(leastPlaces, runtime.NumCPU()))} }
 
 // Turn is one connection's place in a Line. It is for one goroutine, which must
-// End it before it waits for its client or for another node.
+// End it before it waits for its client or for another node. The zero Turn is in no line, and never waits.
 type Turn struct {
 	line         *Line
 	held, yields bool
@@ -45,7 +45,7 @@ func (l *Line) Turn() Turn { return Turn{line: l} }
 
 // Begin waits for a turn to work on this many bytes of requests.
 func (t *Turn) Begin(bytes int) {
-	if t.held || bytes <= SmallBytes {
+	if t.held || bytes <= SmallBytes || t.line == nil {
 		return
 	}
 	select {

@@ -37,15 +37,3 @@ const (
 	// LobbyGrace outlasts a handshake across the world.
 	LobbyGrace = time.Second
 )
-
-// For ration.go.
-const (
-	// Rationing begins once a round takes floodedRound, and lasts for rationFor after the last refusal.
-	floodedRound = 500 * time.Millisecond
-	rationFor    = 3 * time.Second
-	// A client then keeps the writes that it has sent in the last keptRound.
-	keptRound = 200 * time.Millisecond
-	// A time of over leastStall without a confirmed write leaves a backlog. That is excused for as long again, up to longestExcuse.
-	leastStall    = time.Second
-	longestExcuse = 5 * time.Second
-)

@@ -1,12 +1,14 @@
 package route
 
 import (
+	"cmp"
 	"container/heap"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/protocol/credit"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -21,6 +23,9 @@ func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
 		}
 		if response.Verb == wire.Time && response.Code == wire.OK {
 			r.reminded(p, response.Clock, now)
+		}
+		if response.Verb == wire.Grant && response.Code == wire.OK {
+			p.conn.writes.Granted(response.Credits)
 		}
 		if response.Code != wire.OK || response.Forwarded {
 			r.learn(response.Config, now)
@@ -48,6 +53,10 @@ func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
 	if r.outdatedBy(c, response) {
 		r.revise(p, now)
 	}
+	var ticket credit.Ticket
+	if c.open(p) != nil {
+		ticket = c.ticket
+	}
 	if response.Code == wire.OK {
 		r.succeed(c, p, response, now)
 	} else if c.settle(p) {
@@ -57,9 +66,7 @@ func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
 	// This comes last, since a new config reroutes writes, and would take the
 	// attempt that was just refused for one whose fate is unknown.
 	r.learn(response.Config, now)
-	if r.rations(c) {
-		r.reviewRation(c.shard, p, &response.Refusal, now)
-	}
+	r.returnCredit(c.shard, ticket, p, &response.Refusal, now)
 }
 
 func (r *Router) refused(c *call, p *peer, response *wire.Response, now shard.Instant) {
@@ -100,9 +107,6 @@ func (r *Router) lost(c *call, p *peer, why Error, now shard.Instant) {
 	}
 	if why.Node = p.ID; final || c.last == nil || c.last.Cause != nil {
 		c.last = &why // A node's own refusal says more than a broken connection.
-	}
-	if r.rations(c) {
-		p.refusals.Refused(c.shard, now)
 	}
 	switch {
 	case final:
@@ -170,7 +174,7 @@ func (r *Router) abandon(c *call, cause error) {
 	if c.search != nil {
 		c.last = r.searchEnded(c, r.now())
 	}
-	failure := r.lastSetback(c)
+	failure := cmp.Or(r.hindrance(c, r.now()), r.lastSetback(c))
 	if failure == nil {
 		if failure = refuse(wire.Unavailable, unanswered+" %v: %v", waited, cause); len(c.attempts) > 0 {
 			failure.Node = c.attempts[len(c.attempts)-1].peer.ID

@@ -1,20 +1,32 @@
 package route
 
 import (
+	"bytes"
 	"math"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
+func probeOf(id shard.ID, shards int) *wire.Request {
+	never := shard.Op{Kind: shard.OpCheck, Key: shard.KeyIn(id, shards), If: shard.IfVersion, Version: math.MaxInt64}
+	return &wire.Request{Verb: wire.Change, Shard: id, Write: shard.Write{Ops: []shard.Op{never}}}
+}
+
+// isProbing reports that probeOf has made a write.
+func isProbing(req *wire.Request, shards int) bool {
+	ops := req.Write.Ops
+	checksVersion := len(ops) == 1 && ops[0].Kind == shard.OpCheck && ops[0].If == shard.IfVersion
+	return checksVersion && ops[0].Version == math.MaxInt64 && bytes.Equal(ops[0].Key, shard.KeyIn(req.Shard, shards))
+}
+
 // probe sends a write by way of p, whose condition cannot hold. It changes nothing, and its
 // answer shows that p reaches a primary that leads its sync set (W1).
 func (r *Router) probe(id shard.ID, p *peer, now shard.Instant, then func(*Result)) {
-	never := shard.Op{Kind: shard.OpCheck, Key: shard.KeyIn(id, len(r.gates)), If: shard.IfVersion, Version: math.MaxInt64}
+	req := probeOf(id, len(r.gates))
 	if r.restoring {
-		never.Key = shard.RestoreLock(id, len(r.gates)) // A locked shard refuses any other write.
+		req.Write.Ops[0].Key = shard.RestoreLock(id, len(r.gates)) // A locked shard refuses any other write.
 	}
-	req := &wire.Request{Verb: wire.Change, Shard: id, Write: shard.Write{Ops: []shard.Op{never}}}
 	r.askWithin(req, p, maxSilence, now, func(result *Result) {
 		if result.Err != nil && result.Err.Code == wire.Unavailable && result.Err.Cause == nil && !p.held(now, r.now()) {
 			r.doubtClock(p, r.now())

@@ -40,11 +40,11 @@ func TestFramesOfWritesThatAreAtHandShareABatch(t *testing.T) {
 
 func TestACrowdsWritesTakeFewSteps(t *testing.T) {
 	const crowd = 3 * maxSharedStep
-	var line clientSteps
-	var inputs []*clientInput
+	var line sharedSteps
+	var inputs []*sharedInput
 	given := 0
 	for i := range crowd {
-		input := &clientInput{give: func(*core.Core) int { given++; return 1 }, leads: make(chan bool, 1)}
+		input := &sharedInput{give: func(*core.Core) int { given++; return 1 }, leads: make(chan bool, 1)}
 		if inputs = append(inputs, input); line.join(input) != (i == 0) {
 			t.Fatalf("client %d is wrong about being first", i)
 		}
@@ -60,9 +60,9 @@ func TestACrowdsWritesTakeFewSteps(t *testing.T) {
 }
 
 func TestAReadsWishWaitsForAStepThatBeganAfterIt(t *testing.T) {
-	var line clientSteps
+	var line sharedSteps
 	for from := range shard.Instant(4) {
-		line.join(&clientInput{give: func(*core.Core) int { return 1 }, from: from})
+		line.join(&sharedInput{give: func(*core.Core) int { return 1 }, from: from})
 	}
 	if served := line.serve(nil, 2); served != 3 {
 		t.Fatalf("the step took %d inputs", served)

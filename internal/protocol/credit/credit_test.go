@@ -1,0 +1,169 @@
+package credit
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// capacity is the most that newModel's primary takes, in full steps and with no frames.
+const capacity = int(stepWrites * time.Second / (10*ms + stepWrites*220*time.Microsecond))
+
+// percentKept is what each number of links must keep of the writes that could be in time. Each of a thousand has
+// about two credits, so that some writes wait for one while the primary has room.
+var percentKept = map[int]int{1: 95, 6: 95, 60: 95, 1000: 80}
+
+func TestUsefulWorkNeverFallsAsTheLoadRises(t *testing.T) {
+	const seconds = 60
+	for links, kept := range percentKept {
+		t.Run(fmt.Sprint(links, " links"), func(t *testing.T) {
+			t.Parallel()
+			best := 0
+			for _, tenths := range []int{5, 8, 10, 11, 20, 100} {
+				m := newModel(links)
+				m.run(capacity/3, 5)
+				from, to := m.run(capacity*tenths/10, seconds)
+				calm, end := m.run(capacity/3, 15)
+				got, after := m.sum(from, to), m.sum(calm+3, end-2)
+				t.Logf("%d links, %d tenths: %d a second in time, %d confirmed", links, tenths, got.inTime/seconds, got.confirmed/seconds)
+				if best = max(best, got.inTime); got.inTime < best*kept/100 {
+					t.Errorf("at %d tenths of the capacity, %d writes were in time, and %d at less", tenths, got.inTime, best)
+				}
+				if late := got.offered - got.inTime - got.refused + got.refusedLate; late > got.offered*(100-kept)/100 {
+					t.Errorf("at %d tenths, %d writes were neither confirmed nor refused within a second: %+v", tenths, late, got)
+				}
+				if after.inTime != after.offered {
+					t.Errorf("three seconds after %d tenths: %+v", tenths, after)
+				}
+			}
+			if best/seconds < capacity*3/4 {
+				t.Errorf("at best %d writes a second were in time, of %d", best/seconds, capacity)
+			}
+		})
+	}
+}
+
+// This shows that the test above can fail.
+func TestTheModelCollapsesWithoutCredits(t *testing.T) {
+	m := newModel(6)
+	m.unbounded = true
+	from, to := m.run(2*capacity, 30)
+	m.run(0, 40)
+	if got := m.sum(from+15, to); got.confirmed > 0 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestNewWritesPassThoseThatAnOutageLeft(t *testing.T) {
+	const load, outage = capacity / 2, 6
+	for links, kept := range map[int]int{6: 99, 60: 99, 1000: 85} {
+		m := newModel(links)
+		m.now = m.now.Add(outage * time.Second)
+		for i := range load * outage {
+			m.offer(m.links[i%links], time.Duration(i)*time.Second/time.Duration(load))
+		}
+		from, to := m.run(load, 20)
+		m.run(0, 2)
+		old, fresh := m.sum(0, from), m.sum(from+2, to)
+		t.Logf("%d links: %+v, then %+v", links, old, fresh)
+		if old.confirmed < old.offered*9/10 || old.confirmed+old.refused != old.offered {
+			t.Errorf("%d links left the backlog at %+v", links, old)
+		}
+		if fresh.inTime < fresh.offered*kept/100 {
+			t.Errorf("%d links served the new writes at %+v", links, fresh)
+		}
+	}
+}
+
+func TestALoadThatThePrimaryCanTakeIsNeverRefused(t *testing.T) {
+	const usual = capacity * 2 / 3
+	stopFor := func(d time.Duration) func(*model) {
+		return func(m *model) { m.busyUntil = m.now.Add(d) }
+	}
+	for name, fault := range map[string]func(*model){
+		"a stop of 0.7 s": stopFor(700 * ms),
+		"a stop of 1 s":   stopFor(time.Second),
+		"a stop of 4 s":   stopFor(4 * time.Second),
+		"a slow disk": func(m *model) {
+			m.sync = 900 * ms
+			m.run(usual, 7)
+			m.sync = 70 * ms
+		},
+		"a single burst": func(m *model) {
+			for range 2 * capacity {
+				m.offer(m.links[0], 0)
+			}
+			m.run(0, 3)
+		},
+	} {
+		m := newModel(6)
+		m.run(usual, 10)
+		fault(m)
+		m.run(usual, 30)
+		m.run(0, 2)
+		if got := m.sum(0, m.second()); got.confirmed != got.offered {
+			t.Errorf("after %s: %+v", name, got)
+		}
+	}
+}
+
+// A forwarder gets its whole load at once if it takes another's place, or when an import begins.
+func TestALoadIsNoFloodWhileItsLinkEarnsCredits(t *testing.T) {
+	for name, test := range map[string]struct {
+		trip, sync time.Duration
+		load       int
+	}{
+		"a long link":             {450 * ms, 70 * ms, 20_000},
+		"a slow disk":             {2 * ms, 400 * ms, 5_000},
+		"far and busy processors": {300 * ms, 270 * ms, 10_000},
+	} {
+		m := newModel(1)
+		m.perStep, m.perWrite, m.sync, m.links[0].trip = ms, 10*time.Microsecond, test.sync, test.trip
+		m.run(test.load, 20)
+		m.run(0, 2)
+		if got := m.sum(0, m.second()); got.confirmed != got.offered {
+			t.Errorf("with %s: %+v", name, got)
+		}
+	}
+}
+
+func TestCallersThatEachWaitForAnAnswerAreNoFlood(t *testing.T) {
+	m := newModel(6)
+	m.run(100, 3)
+	m.run(0, 1)
+	m.ended = func(w *modelWrite, _ bool) { m.offer(w.link, 0) }
+	for i := range 3 * capacity {
+		m.offer(m.links[i%len(m.links)], 0)
+	}
+	from, to := m.run(0, 60)
+	if got := m.sum(from, to); got.refused+got.timedOut > 0 || got.confirmed < 55*capacity*9/10 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAFloodedOrHangingShardSparesItsNeighbours(t *testing.T) {
+	const hot, others = 0, 500
+	for name, hotLoad := range map[string]int{"flooded": 5 * capacity, "hanging": 2000} {
+		m := newModel(6)
+		m.shardOf = func() int {
+			if m.random.IntN(hotLoad+others) < hotLoad {
+				return hot
+			}
+			return 1 + m.random.IntN(85)
+		}
+		m.hangs = func(id int) bool { return name == "hanging" && id == hot }
+		prompt := 0
+		m.ended = func(w *modelWrite, inTime bool) {
+			if inTime && w.shard != hot && w.came >= shard.Instant(6*time.Second) {
+				prompt++
+			}
+		}
+		m.run(hotLoad+others, 25)
+		m.run(0, 2)
+		if prompt < 20*others*95/100 {
+			t.Errorf("beside a %s shard, %d of about %d writes were in time", name, prompt, 20*others)
+		}
+	}
+}

@@ -1,0 +1,197 @@
+package credit
+
+import (
+	"container/heap"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+const (
+	// While both kinds wait, one write in lateOneIn is a late one. Callers that each wait for an answer would otherwise starve those.
+	lateOneIn = 8
+	// A shard is quiet if it has under one in quietShare of the open writes of the average write's shard, over about shardSamples writes.
+	quietShare   = 4
+	shardSamples = 64
+	// A queue has grown once it holds one in growthShare more. Callers that each wait for an answer never add that.
+	growthShare = 16
+)
+
+// Write is what a Queue knows of one.
+type Write struct {
+	ID       wire.CallID
+	Deadline shard.Instant
+	// Late says that its caller has waited so long that nobody can take the answer for prompt.
+	Late bool
+	// OfShard counts the sender's open writes to the same shard.
+	OfShard int
+}
+
+// Sender is a Queue's owner. A write may have ended while it waited, and then neither method does anything.
+type Sender interface {
+	// Waits reports that a write still wants to leave on this link.
+	Waits(wire.CallID) bool
+	// Send lets it out.
+	Send(wire.CallID, Ticket)
+	// Refuse ends it for overload. Its primary has not seen this attempt.
+	Refuse(wire.CallID, Reason)
+}
+
+// Reason says why a Queue refuses a write.
+type Reason int
+
+// The reasons.
+const (
+	Flood  Reason = iota // More writes keep coming than the primary takes.
+	NoTime               // It could no longer be answered by its deadline.
+)
+
+// Queue holds the writes that wait for a link's credits.
+type Queue struct {
+	Window
+
+	quiet, busy []waiter // The writes that are not late, by their shard's kind, in order of arrival. Quiet ones go first.
+	late        byDeadline
+	passed      int // Writes that have left since the last late one.
+
+	usualOfShard float64
+	level        int // The writes that were open when the queue last grew.
+	floodUntil   shard.Instant
+}
+
+type waiter struct {
+	id              wire.CallID
+	since, deadline shard.Instant
+}
+
+// Len returns how many writes wait, counting some that have ended.
+func (q *Queue) Len() int { return q.prompt() + len(q.late) }
+
+func (q *Queue) prompt() int { return len(q.quiet) + len(q.busy) }
+
+// Add returns a Ticket if a write may leave at once. Otherwise the write waits for Serve.
+func (q *Queue) Add(w Write, now shard.Instant) Ticket {
+	q.usualOfShard += (float64(w.OfShard) - q.usualOfShard) / shardSamples
+	kind := ofBusyShard
+	if w.Late {
+		kind = late
+	} else if float64(w.OfShard*quietShare) < q.usualOfShard {
+		kind = ofQuietShard
+	}
+	if q.Len() == 0 && q.hasRoom(kind, now) {
+		q.level = 0
+		return q.spend(now)
+	}
+	switch own := (waiter{id: w.ID, since: now, deadline: w.Deadline}); kind {
+	case late:
+		heap.Push(&q.late, own)
+	case ofQuietShard:
+		q.quiet = append(q.quiet, own)
+	case ofBusyShard:
+		q.busy = append(q.busy, own)
+	}
+	if open := q.Len() + q.inFlight(); open > q.level+q.level/growthShare {
+		q.level = open
+		q.noteGrowth(now)
+	}
+	return Ticket{}
+}
+
+// noteGrowth begins a flood if the primary has worked as fast as it can for as long as the oldest write has waited.
+func (q *Queue) noteGrowth(now shard.Instant) {
+	old := func(line []waiter) bool { return len(line) > 0 && q.confirmedAt.Sub(line[0].since) > floodAfter }
+	if q.stands() && (old(q.busy) || old(q.quiet)) {
+		q.floodUntil = now.Add(floodLife)
+	}
+}
+
+func (q *Queue) flooded(now shard.Instant) bool {
+	if !q.wasSlow(now) {
+		q.floodUntil = 0
+	}
+	return now < q.floodUntil
+}
+
+// Serve sends the writes that have credit, and refuses those that cannot be in time.
+// It must follow each batch of calls to Add, and of answers.
+func (q *Queue) Serve(s Sender, now shard.Instant) {
+	q.quiet, q.busy = q.dropOld(q.quiet, s, now), q.dropOld(q.busy, s, now)
+	for len(q.late) > 0 && q.lacksTime(q.late[0], now) {
+		s.Refuse(heap.Pop(&q.late).(waiter).id, NoTime)
+		q.level--
+	}
+	for {
+		next, ok := q.next(now)
+		switch {
+		case !ok:
+			return
+		case !s.Waits(next.id):
+		case next.since < now && q.lacksTime(next, now):
+			s.Refuse(next.id, NoTime)
+		default:
+			s.Send(next.id, q.spend(now))
+		}
+	}
+}
+
+// dropOld takes out the writes that will not be prompt. In a flood they are refused, and in an outage they wait on as late ones.
+func (q *Queue) dropOld(line []waiter, s Sender, now shard.Instant) []waiter {
+	outage := q.stalled(now) || q.Refusing(now)
+	for ; len(line) > 0 && now.Sub(line[0].since) > floodWait; line = line[1:] {
+		switch {
+		case outage:
+			heap.Push(&q.late, line[0])
+		case q.flooded(now):
+			q.floodUntil, q.level = now.Add(floodLife), 0
+			s.Refuse(line[0].id, Flood)
+		default:
+			return line
+		}
+	}
+	return line
+}
+
+// lacksTime reports that the primary's queue is to blame if a write's answer would come too late. In an outage it is not.
+func (q *Queue) lacksTime(w waiter, now shard.Instant) bool {
+	return w.deadline.Sub(now) < q.latency() && q.wasSlow(now) && q.Delivers(now)
+}
+
+// next takes the write whose turn it is, if there is credit for it.
+func (q *Queue) next(now shard.Instant) (_ waiter, ok bool) {
+	lateTurn := len(q.late) > 0 && (q.prompt() == 0 || q.passed >= lateOneIn-1)
+	if lateTurn && q.hasRoom(late, now) {
+		q.passed = 0
+		return heap.Pop(&q.late).(waiter), true
+	}
+	line, kind := &q.busy, ofBusyShard
+	if len(q.quiet) > 0 {
+		line, kind = &q.quiet, ofQuietShard
+	}
+	if len(*line) == 0 || !q.hasRoom(kind, now) {
+		return waiter{}, false
+	}
+	q.passed++
+	waiting := *line
+	if last := len(waiting) - 1; q.flooded(now) {
+		*line = waiting[:last]
+		return waiting[last], true
+	}
+	*line = waiting[1:]
+	return waiting[0], true
+}
+
+// byDeadline is a heap.
+type byDeadline []waiter
+
+func (h *byDeadline) Len() int           { return len(*h) }
+func (h *byDeadline) Less(i, j int) bool { return (*h)[i].deadline < (*h)[j].deadline }
+func (h *byDeadline) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+func (h *byDeadline) Push(w any)         { *h = append(*h, w.(waiter)) }
+
+func (h *byDeadline) Pop() any {
+	last := (*h)[len(*h)-1]
+	if *h = (*h)[:len(*h)-1]; len(*h) == 0 {
+		*h = nil // An outage's backlog may have been large.
+	}
+	return last
+}

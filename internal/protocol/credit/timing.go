@@ -1,0 +1,42 @@
+package credit
+
+import "time"
+
+const (
+	// keptQueue is how long a window lets its writes wait for their step, before the spare credits add to that.
+	keptQueue = 150 * time.Millisecond
+	// A link is slow for slowFor after one of its writes has waited for slowQueue. The queue stands once
+	// such writes have been confirmed for standsAfter, with no more than standingGap of quicker ones between them.
+	slowQueue   = keptQueue / 2
+	slowFor     = time.Second
+	standingGap = 200 * time.Millisecond
+	standsAfter = 500 * time.Millisecond
+	// A primary that has confirmed nothing for stalledAfter, beyond the link's trip, has stopped.
+	stalledAfter = 800 * time.Millisecond
+
+	// A write's time from its step to its commit is no queue, up to mostCommit. Beyond that a member must be falling behind.
+	mostCommit = time.Second
+	// A link is told that time again once it has changed by commitStep.
+	commitStep = 20 * time.Millisecond
+	// mostUnlisted bounds what a slow link adds to the layout's distances.
+	mostUnlisted = time.Second
+	// A link counts toward its primary's senders for one or two censusPeriods after its last write.
+	censusPeriod = time.Second
+
+	// A link that has no credit still sends one write in each probeGap. Its answer shows that those before it were taken.
+	// In a crowd, where it has few spare credits, it waits for crowdProbeGap divided by those.
+	probeGap      = 250 * time.Millisecond
+	crowdProbeGap = 2 * time.Second
+	// A primary that has refused every write for refusalGrace gets a link's credits only once in each probeGap.
+	refusalGrace = time.Second
+
+	// A flood begins when a queue grows although its oldest write has waited for floodAfter. Writes are then
+	// refused after floodWait, which outlasts the time between two batches of answers. It ends
+	// floodLife after the last refusal, or once the link is no longer slow.
+	floodAfter = 600 * time.Millisecond
+	floodWait  = 200 * time.Millisecond
+	floodLife  = 10 * time.Second
+
+	// ReviewGap is how often a queue that is not empty must be served, even if no answer comes.
+	ReviewGap = 50 * time.Millisecond
+)

@@ -1,0 +1,192 @@
+package credit
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// mostGrowth bounds the factor by which a window grows in one round trip.
+const mostGrowth = 2
+
+// Late writes leave one in promptShare of the earned credits to the others.
+const promptShare = 4
+
+// A link has these until its primary has granted others. A server speaks for many clients, and there are few servers.
+var (
+	serverCredits = wire.Credits{Spare: 16, Burst: 1024}
+	clientCredits = wire.Credits{Spare: 2, Burst: 1024}
+)
+
+// Window bounds the writes that one link has in flight to a primary.
+//
+// A primary reads a link in order, so an answer also shows that all earlier writes have left its queue. Their credits
+// return with it. So a shard whose writes hang holds up no other, and a write that its caller gives up needs no care.
+type Window struct {
+	granted wire.Credits
+
+	sent     uint64  // The last Ticket's number.
+	returned uint64  // Of the latest write whose credit has returned. It is at most sent.
+	refused  uint64  // Of the latest write that was refused as any would be.
+	earned   float64 // The size, less the spare credits.
+
+	listedTrip time.Duration // By the layout's distances.
+	quickest   time.Duration // Of the confirmed writes, less their commits, or zero.
+
+	sentAt        shard.Instant
+	inFlightSince shard.Instant // No write in flight left before it.
+	slowAt        shard.Instant // When a confirmed write last had met a queue, or zero.
+	slowSince     shard.Instant // From when such writes have kept coming, or zero.
+	confirmedAt   shard.Instant
+	owedSince     shard.Instant // From when a confirmation has been due, or zero.
+	refusingSince shard.Instant // The first such refusal since the last confirmation, or zero.
+}
+
+// Ticket is what a write that has left must keep for its answer.
+type Ticket struct {
+	number uint64
+	leftAt shard.Instant
+	needed bool // The window was at least half full, so it may grow.
+}
+
+// Issued reports that t is not the zero Ticket.
+func (t Ticket) Issued() bool { return t.number != 0 }
+
+// NewWindow returns the window of a new link, given its round trip by the layout's distances.
+func NewWindow(trip time.Duration, ofServer bool) Window {
+	if ofServer {
+		return Window{granted: serverCredits, listedTrip: trip}
+	}
+	return Window{granted: clientCredits, listedTrip: trip}
+}
+
+// Granted takes the primary's word.
+func (w *Window) Granted(credits wire.Credits) { w.granted = credits }
+
+// unqueued is how long a write takes that meets no queue.
+func (w *Window) unqueued() time.Duration {
+	return min(max(w.quickest, w.listedTrip), w.listedTrip+mostUnlisted) + w.granted.Commit
+}
+
+// latency is how long a write takes that meets a full queue.
+func (w *Window) latency() time.Duration { return w.unqueued() + 2*keptQueue }
+
+func (w *Window) inFlight() int { return int(w.sent - w.returned) }
+
+// slow reports that the link's writes have lately met a queue, or that those in flight do now.
+func (w *Window) slow(now shard.Instant) bool {
+	return w.wasSlow(now) || w.inFlight() > 0 && w.isSlow(now.Sub(w.inFlightSince))
+}
+
+func (w *Window) wasSlow(now shard.Instant) bool { return w.slowAt != 0 && now.Sub(w.slowAt) < slowFor }
+
+func (w *Window) isSlow(took time.Duration) bool { return took > w.unqueued()+slowQueue }
+
+// stands reports that the primary has long had a queue, so that it works as fast as it can.
+func (w *Window) stands() bool {
+	return w.slowSince != 0 && w.confirmedAt.Sub(w.slowSince) > standsAfter
+}
+
+// stalled reports that the primary has stopped confirming writes.
+func (w *Window) stalled(now shard.Instant) bool {
+	return w.owedSince != 0 && now.Sub(w.owedSince) > stalledAfter
+}
+
+// Delivers reports that the primary has lately confirmed a write.
+func (w *Window) Delivers(now shard.Instant) bool {
+	return w.confirmedAt != 0 && now.Sub(w.confirmedAt) < stalledAfter
+}
+
+// Refusing reports that the primary has long answered only that it takes no writes.
+func (w *Window) Refusing(now shard.Instant) bool {
+	return w.refusingSince != 0 && now.Sub(w.refusingSince) > refusalGrace
+}
+
+// writeKind says which credits a write may use.
+type writeKind int
+
+const (
+	late         writeKind = iota // Such writes come all at once, so they get no burst.
+	ofBusyShard                   // The usual kind.
+	ofQuietShard                  // It may use the spare credits twice, so it seldom waits for a hot shard's answers.
+)
+
+func (w *Window) hasRoom(kind writeKind, now shard.Instant) bool {
+	if now.Sub(w.sentAt) >= max(probeGap, crowdProbeGap/time.Duration(w.granted.Spare)) {
+		w.returned = max(w.returned, w.refused)
+		return true
+	}
+	size := int(w.earned) + w.granted.Spare
+	switch {
+	case w.Refusing(now):
+		size = w.granted.Spare
+	case kind == late:
+		size -= int(w.earned) / promptShare
+	case !w.slow(now):
+		size += w.granted.Burst
+	case kind == ofQuietShard:
+		size += w.granted.Spare
+	}
+	return w.inFlight() < size
+}
+
+// spend takes a credit for a write that leaves now.
+func (w *Window) spend(now shard.Instant) Ticket {
+	if w.inFlight() == 0 {
+		w.inFlightSince = now
+	}
+	if w.owedSince == 0 {
+		w.owedSince = now.Add(w.unqueued())
+	}
+	w.sent++
+	w.sentAt = now
+	return Ticket{number: w.sent, leftAt: now, needed: float64(2*w.inFlight()) >= w.earned}
+}
+
+// Confirmed takes the primary's confirmation of a write. Only a standing queue or a flood makes the window smaller,
+// since a stop of the primary delays its writes whatever their number.
+func (q *Queue) Confirmed(t Ticket, now shard.Instant) {
+	w, took := &q.Window, max(now.Sub(t.leftAt), 1)
+	if trip := max(took-w.granted.Commit, 1); w.quickest == 0 || trip < w.quickest {
+		w.quickest = trip
+	}
+	if w.isSlow(took) {
+		w.slowSince, w.slowAt = cmp.Or(w.slowSince, now), now
+	} else if now.Sub(w.slowAt) > standingGap {
+		w.slowSince = 0
+	}
+	// Over one round trip, this makes earned the whole window times the kept delay over the true one.
+	gain := min(float64(w.unqueued()+keptQueue)/float64(took), mostGrowth) - w.earned/(w.earned+float64(w.granted.Spare))
+	if gain > 0 && t.needed || gain < 0 && (w.stands() || q.flooded(now)) {
+		w.earned = max(w.earned+gain, 0)
+	}
+	w.Returned(t)
+	w.confirmedAt, w.refusingSince = now, 0
+	if w.inFlight() > 0 {
+		w.owedSince = now
+	}
+}
+
+// Returned takes a refusal that concerns one write, or that names another primary. It earns nothing.
+func (w *Window) Returned(t Ticket) {
+	if t.number > w.returned {
+		w.returned, w.inFlightSince = t.number, t.leftAt
+	}
+	if w.inFlight() == 0 {
+		w.owedSince = 0
+	}
+}
+
+// RefusedAll takes a refusal that any write to the same shard would have met. It costs a primary
+// much of what a write does, and one that recovers needs the time.
+func (w *Window) RefusedAll(t Ticket, now shard.Instant) {
+	if w.refusingSince == 0 {
+		w.refusingSince = now
+	}
+	w.refused = max(w.refused, t.number)
+	if !w.Refusing(now) {
+		w.Returned(t)
+	}
+}

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// longestLine is how long the clients' line for steps may be before it takes no more writes.
+const longestLine = 400 * time.Millisecond
+
+// grantCredits runs inside a step, before the confirmation of a write that had its own step at takenAt.
+func (c *client) grantCredits(takenAt shard.Instant) {
+	e := &c.node.engine
+	credits, changed := e.issuer.Grant(&c.account, e.beganAt.Sub(takenAt), e.beganAt)
+	if changed && c.level >= shard.Level5 {
+		c.answerInStep(credits.Response())
+	}
+}
+
+// flooded reports that the connection's new writes must be refused. Credits cannot hold back
+// thousands of connections, since each has at least one, nor clients that are too old to know of them.
+func (c *client) flooded(now shard.Instant) bool {
+	return !c.shared && c.node.engine.clients.longerThan(longestLine, now)
+}
+
+func (c *client) refuseInFlood(req *wire.Request) {
+	c.node.engine.load.overloaded.Add(1)
+	c.out = (&wire.Response{Call: req.Call, Verb: wire.Change, Refusal: *route.ErrFlood}).Append(c.out)
+}
