@@ -11,7 +11,9 @@ import (
 type Traffic struct {
 	Answered  uint64  `json:"answered"`
 	Failed    uint64  `json:"failed"`
-	Shed      uint64  `json:"shed"` // The part of Failed that was refused as overload.
+	Shed      uint64  `json:"shed"`               // The part of Failed that was refused as overload.
+	Refusal   Spread  `json:"refusal,omitzero"`   // How long those took to be refused.
+	InTime    float64 `json:"in_time_per_second"` // Answered within a second.
 	PerSecond float64 `json:"per_second"`
 	Served    float64 `json:"served_share"` // Answered within a second.
 	Latency   Spread  `json:"latency"`
@@ -105,9 +107,10 @@ func (w *Period) glance(now time.Duration) glance {
 }
 
 func (t *tally) traffic(seconds float64) Traffic {
-	traffic := Traffic{Answered: t.Answered, Failed: t.Failed, Shed: t.Shed, Served: 1, Latency: t.Latency.spread()}
+	traffic := Traffic{Answered: t.Answered, Failed: t.Failed, Shed: t.Shed, Served: 1, Latency: t.Latency.spread(), Refusal: t.Refusal.spread()}
 	if all := t.Answered + t.Failed; all > 0 {
 		traffic.PerSecond, traffic.Served = float64(t.Answered)/seconds, float64(t.Answered-t.Slow)/float64(all)
+		traffic.InTime = float64(t.Answered-t.Slow) / seconds
 	}
 	return traffic
 }

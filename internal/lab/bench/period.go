@@ -48,6 +48,7 @@ type tally struct {
 	Shed     uint64    `json:"shed,omitempty"` // The part of Failed that was refused as overload.
 	Slow     uint64    `json:"slow"`
 	Latency  histogram `json:"latency"`
+	Refusal  histogram `json:"refusal,omitzero"` // How long those that were shed took to be refused.
 }
 
 // record counts a failure as lasting its whole timeout, so that a quick refusal
@@ -56,6 +57,7 @@ func (t *tally) record(err *route.Error, taken, timeout time.Duration, n int) ti
 	if err != nil {
 		if t.Failed += uint64(n); err.Code == wire.Overloaded {
 			t.Shed += uint64(n)
+			t.Refusal.record(taken, n)
 		}
 		taken = max(taken, timeout)
 	} else if t.Answered += uint64(n); taken > servedWithin {

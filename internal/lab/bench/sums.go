@@ -81,6 +81,7 @@ func (t *tally) add(other *tally) {
 	t.Answered, t.Failed, t.Slow = t.Answered+other.Answered, t.Failed+other.Failed, t.Slow+other.Slow
 	t.Shed += other.Shed
 	t.Latency.merge(&other.Latency)
+	t.Refusal.merge(&other.Refusal)
 }
 
 func (t *lagTally) add(other *lagTally) {

@@ -84,16 +84,17 @@ func (f *Figures) health(regions int) Health {
 }
 
 const rowHeading = "  from health    reads/s  served% p99 ms  writes/s failed   shed  over ms gap ms  lag p99 p99.9 ms late" +
-	"  cores: servers members machine generators  changed, takeovers, evictions, reattaches, snapshots"
+	"  cores: servers members machine generators  in time/s      % refusal p99    max  changed, takeovers, evictions, reattaches, snapshots"
 
 // String gives the row under rowHeading.
 func (r Row) String() string {
 	s, c := r.Servers, r.Servers.Counts
 	_, machine := busiest(s.MemberHosts)
-	return fmt.Sprintf("%5.4gs %-8s %8.0f %8.4f %6.1f %9.0f %6d %6d %8.1f %6.0f %8.1f %8.1f %4.0f %15.1f %7.2f %7.2f %10.1f  %d, %d, %d, %d, %d; %d silent, %d wrong",
+	return fmt.Sprintf("%5.4gs %-8s %8.0f %8.4f %6.1f %9.0f %6d %6d %8.1f %6.0f %8.1f %8.1f %4.0f %15.1f %7.2f %7.2f %10.1f %10.0f %6.2f %11.0f %6.0f  %d, %d, %d, %d, %d; %d silent, %d wrong",
 		r.From, r.Health, r.Reads.PerSecond, 100*r.Reads.Served, r.Reads.Latency.P99, r.Writes.PerSecond, r.Writes.Failed, r.Writes.Shed,
 		r.WriteExcess.P99, r.WriteGap, r.Lag.Excess.P99, r.Lag.Excess.P999, r.Lag.Late*float64(r.Lag.Excess.Count),
 		s.Cores, s.MemberCores, machine, r.GeneratorCores,
+		r.Writes.InTime, 100*r.Writes.Served, r.Writes.Refusal.P99, r.Writes.Refusal.Max,
 		len(s.Changed), c.Takeovers, c.Evictions, c.Reattaches, c.Snapshots, s.Silent, r.Wrong)
 }
 
