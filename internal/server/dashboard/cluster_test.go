@@ -87,7 +87,7 @@ func checkMetrics(t *testing.T, url string) {
 		}
 	}
 	for _, line := range regexp.MustCompile(`(?m)^cascade_\w+\{.*`).FindAll(metrics, -1) {
-		if !regexp.MustCompile(`\{(le|kind)="[^"]+"\} |^cascade_node_info`).Match(line) {
+		if !regexp.MustCompile(`\{((le|kind|for|fate)="[^"]+",?)+\} |^cascade_node_info`).Match(line) {
 			t.Errorf("a metric has labels: %s", line)
 		}
 	}
