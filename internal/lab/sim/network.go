@@ -212,9 +212,15 @@ func (w *network) post(l *link, which wire.Lane, frame []byte) {
 	w.carry(l, lane, frame)
 }
 
+// needsDial reports that a lane has not been used since dialsFrom, or since either end started.
+func (w *network) needsDial(l *link, lane *lane) bool {
+	from, to := l.from.process, l.to.process
+	return w.dialsFrom != 0 && from != nil && to != nil && lane.arrivesAt < max(w.dialsFrom, from.startedAt, to.startedAt)
+}
+
 func (w *network) carry(l *link, lane *lane, frame []byte) {
 	c := w.cluster
-	if lane.arrivesAt < w.dialsFrom {
+	if w.needsDial(l, lane) {
 		lane.freeAt = c.now.add(2 * dialTrips * l.delay)
 		l.from.charge(handshakePrice, l.connections())
 		l.to.charge(handshakePrice, l.connections())

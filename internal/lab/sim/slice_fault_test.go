@@ -49,14 +49,15 @@ func TestTimeline(t *testing.T) {
 		t.Skip("needs -slice.fault")
 	}
 	x := newTimeline(t, *sliceShards, *sliceHiccup)
-	x.run(*sliceFault, *sliceCores, min(*sliceFor, 6*time.Second))
+	x.run(*sliceFault, *sliceCores, min(*sliceFor, 15*time.Second))
 	s := x.slice
 	if *sliceEvents {
 		s.printEvents()
 	}
+	x.lags = append(x.lags, 0)
 	slices.Sort(x.lags)
 	worst := int(sliceWrites * (1 - x.withheld) * lagSampled * 25 / 100) // The p99 of 25 s, of which the rest is calm.
-	fmt.Println("RESULT", *sliceFault, x.steps, "gap", x.gap.Milliseconds(), "lag", x.lags[len(x.lags)-worst].Milliseconds(), "epoch", s.store.config(0).Epoch)
+	fmt.Println("RESULT", *sliceFault, x.steps, "gap", x.gap.Milliseconds(), "lag", x.lags[max(0, len(x.lags)-worst)].Milliseconds(), "epoch", s.store.config(0).Epoch)
 	if s.err != nil {
 		t.Fatal(s.err)
 	}
@@ -126,7 +127,7 @@ func (m *machine) hiccup(longest time.Duration) {
 
 func (x *timeline) watchSteps() {
 	epoch, swapped := x.store.config(0).Epoch, false
-	x.onEvent = func(n *node) { swapped = swapped || n.process.swaps.pending[0] != nil }
+	x.onEvent = func(n *node) { swapped = swapped || n.process != nil && n.process.swaps.pending[0] != nil }
 	x.when("intent", func() bool {
 		return slices.ContainsFunc(x.nodes, func(n *node) bool { return n.disk.intents[0].Epoch == epoch && n.disk.intents[0].Nodes != nil })
 	})
@@ -134,8 +135,15 @@ func (x *timeline) watchSteps() {
 	x.when("whole", func() bool {
 		config := x.store.config(0)
 		status := x.byID[config.Primary().Node].status(0)
-		return status.Config.Epoch > epoch && len(status.Config.Members) == shard.FullSet
+		members := status.Config.Members
+		return status.Config.Epoch > epoch && len(members) == shard.FullSet && !slices.ContainsFunc(members, x.ended)
 	})
+}
+
+// ended reports that a run is over.
+func (x *timeline) ended(m shard.Member) bool {
+	p := x.byID[m.Node].process
+	return p == nil || p.core.Self() != m
 }
 
 func (x *timeline) when(step string, done func() bool) {
