@@ -24,6 +24,16 @@ func (s *Set) Doubts(config shard.Config) bool {
 // store restarted, or that next is safe even so. The vouchers have found nothing missing from it since. If it reports
 // false, it has asked the other nodes.
 func (s *Set) Vouched(next shard.Config, vouches shard.Vouches) bool {
+	vouched := s.vouched(next, vouches)
+	if vouched {
+		s.declaration.vouching.unvouched = nil
+	} else {
+		s.canvass()
+	}
+	return vouched
+}
+
+func (s *Set) vouched(next shard.Config, vouches shard.Vouches) bool {
 	if s.recovery != nil && s.obstacle() != "" {
 		return false // It may have proposed on the record of its stop, before it heard of the restart.
 	}
@@ -56,7 +66,6 @@ func (s *Set) Vouched(next shard.Config, vouches shard.Vouches) bool {
 			v.unvouched = append(v.unvouched, node)
 		}
 	}
-	s.canvass()
 	if secondHand || s.someMayHaveGoneBack(vouches, intent) {
 		v.awaited = s.uncorroborated(vouches, intent)
 	}
@@ -112,7 +121,12 @@ func (s *Set) canvass() {
 	if v.epoch != config.Epoch || s.host.Now.Sub(v.at) > reportLife {
 		return
 	}
-	s.ask(&v.question, v.unvouched, func(shard.NodeID) bool { return true }, &wire.Canvass{Sent: s.host.Now, Intent: shard.Intent{Epoch: v.epoch}})
+	// A follower's word seldom changes, and the whole group's answers on every beat would keep this node late.
+	open := func(node shard.NodeID) bool {
+		_, member := config.Listed(node)
+		return member || !s.answeredIntact(node) || s.host.Now.Sub(s.testimony(node).Sent) >= reportLife
+	}
+	s.ask(&v.question, v.unvouched, open, &wire.Canvass{Sent: s.host.Now, Intent: shard.Intent{Epoch: v.epoch}})
 	if v.doubtsPrimary && s.recovery == nil && v.inquiry.due(s) {
 		s.ask(&v.inquiry, s.informants(), func(node shard.NodeID) bool { return v.reports[node].at == 0 || s.outrunBy(node) }, &wire.Inquiry{Config: config})
 		s.askForTails()
