@@ -77,6 +77,7 @@ func (s *Set) Reconfigure() {
 	config := s.copy.Config()
 	s.adoptedAt, s.proposal, s.rejoins = s.host.Now, nil, 0
 	s.noteOwnLog()
+	s.recallWitnesses()
 	s.settleEnlistment()
 	s.noteEvictions()
 	s.regions = comparison{}
