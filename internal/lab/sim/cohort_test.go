@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -195,5 +196,45 @@ func TestS10ACohortHasOneClaimAndOneAnswerForEachWitness(t *testing.T) {
 	messages, lookups, reviews := a.Heard().Messages-heard.Messages, a.Effort().Lookups-effort.Lookups, a.Effort().Reviews-effort.Reviews
 	if messages >= nodes*shards || lookups > 10*nodes*shards || reviews > 10*shards {
 		t.Errorf("the primary read %d messages, looked up %d answers and reviewed %d shards", messages, lookups, reviews)
+	}
+}
+
+// The next follower's disk is quicker, but it would take a second search, and a third swap to give the seat back.
+func TestS5ANewPrimaryAsksBothRestartedMembersBackAtOnce(t *testing.T) {
+	tell(t, `
+		cluster nodes=12
+		put k=v                  => confirmed
+		advance 1s
+		crash *
+		fsync b,c 200ms exactly
+		start *
+		within 5s epoch=2
+		within 350ms epoch=3 members=a,b,c
+	`)
+}
+
+func TestS18ARecoveryAsksEachFollowerOnlyAFewTimes(t *testing.T) {
+	t.Parallel()
+	const nodes = 20
+	c := calmCluster(t, shape{nodes: nodes})
+	c.store.forgotten = map[shard.ID]shard.Config{}
+	c.store.keepVisiting()
+	c.store.swapTime = time.Second
+	for _, n := range c.nodes {
+		n.cutPower(false)
+	}
+	c.store.restart(func([]shard.Config) int { return 0 })
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.advance(5 * time.Second)
+	answers := heardBy([]*node{c.byID["a"]}, "Deposition")
+	if c.err != nil || c.store.config(0).Epoch != 3 || answers > 2*nodes {
+		t.Errorf("the primary heard %d answers on the way to %v: %v", answers, c.store.config(0), c.err)
+	}
+	for _, n := range c.nodes {
+		if roster := n.disk.intents[0].Roster; len(roster.Nodes) > 0 {
+			t.Fatalf("%s has saved a roster, although the holders are the same", n.ID)
+		}
 	}
 }
