@@ -83,7 +83,11 @@ func parseSetOptions(words [][]byte) (o setOptions, _ *wire.Refusal) {
 func put(key, value []byte) shard.Op { return shard.Op{Kind: shard.OpPut, Key: key, Value: value} }
 
 func planSet(c Call) (Plan, *wire.Refusal) {
-	op := put(c.Keys[0], c.Arguments[0])
+	ops := []shard.Op{{Kind: shard.OpPut, Key: c.Keys[0], Value: c.Arguments[0]}}
+	if len(c.Arguments) == 1 {
+		return Plan{Ops: ops, Reply: replyOK}, nil
+	}
+	op := &ops[0]
 	options, bad := parseSetOptions(c.Arguments[1:])
 	if bad != nil || !options.lifetime.Suits(op.Kind) {
 		return Plan{}, ErrSyntax
@@ -93,11 +97,11 @@ func planSet(c Call) (Plan, *wire.Refusal) {
 	} else if options.xx {
 		op.If, op.Optional = shard.IfExists, true
 	}
-	bad = options.lifetime.Apply(&op, c.Name)
+	bad = options.lifetime.Apply(op, c.Name)
 	if options.get {
-		return returningOldValue(c, op), bad
+		return returningOldValue(c, *op), bad
 	}
-	return Plan{Ops: []shard.Op{op}, Reply: replyStored}, bad
+	return Plan{Ops: ops, Reply: replyStored}, bad
 }
 
 // returningOldValue plans a command that replies as GET would, and then has an op unless that reply is an error.

@@ -92,22 +92,25 @@ func (o *Writer) Ready(reply []byte) {
 	o.spillIfFull()
 }
 
-// Value writes the string that a key holds. It writes "no string" for any other type too, as MGET does.
-func (o *Writer) Value(row *shard.Row) {
-	if !row.Exists() || row.Type != shard.TypeString {
+// StringValue writes the string that a key holds, as GET does.
+func (o *Writer) StringValue(row *shard.Row) {
+	switch {
+	case row.Type != shard.TypeString:
+		o.Failure(wire.ErrWrongType.Error())
+	case !row.Exists():
 		o.Null('$')
-		return
+	default:
+		o.Bulk(row.Value)
+		o.spillIfFull()
 	}
-	o.Bulk(row.Value)
-	o.spillIfFull()
 }
 
-// StringValue is Value with an error for any other type, as GET has.
-func (o *Writer) StringValue(row *shard.Row) {
+// Value is StringValue with "no string" for any other type, as MGET has.
+func (o *Writer) Value(row *shard.Row) {
 	if row.Type != shard.TypeString {
-		o.Failure(wire.ErrWrongType.Error())
+		o.Null('$')
 	} else {
-		o.Value(row)
+		o.StringValue(row)
 	}
 }
 

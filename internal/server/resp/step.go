@@ -86,19 +86,21 @@ func (s *step) home(shards int) (shard.ID, bool) {
 
 // check returns why the step cannot run atomically on the given shard, or nil.
 func (s *step) check(id shard.ID, shards int) *wire.Refusal {
-	if slices.ContainsFunc(s.keyByKey(), func(op shard.Op) bool { return op.Shard(shards) != id }) ||
-		slices.ContainsFunc(s.keys, func(key []byte) bool { return shard.Of(key, shards) != id }) {
+	if slices.ContainsFunc(s.keys, func(key []byte) bool { return shard.Of(key, shards) != id }) {
 		return errCrossShard
 	}
+	var bad *wire.Refusal
 	if len(s.keys) > 0 {
-		if bad := (&wire.Request{Verb: wire.Get, Shard: id, Keys: s.keys, Queries: s.queries}).Check(shards); bad != nil {
-			return bad
-		}
+		bad = (&wire.Request{Verb: wire.Get, Shard: id, Keys: s.keys, Queries: s.queries}).Check(shards)
 	}
-	if len(s.ops) > 0 {
-		return (&wire.Request{Verb: wire.Change, Shard: id, Write: shard.Write{Ops: s.ops}}).Check(shards)
+	if bad == nil && len(s.ops) > 0 {
+		bad = (&wire.Request{Verb: wire.Change, Shard: id, Write: shard.Write{Ops: s.ops}}).Check(shards)
 	}
-	return nil
+	// That check has hashed the ops' keys, so they are hashed again only to find out why it failed.
+	if bad != nil && slices.ContainsFunc(s.keyByKey(), func(op shard.Op) bool { return op.Shard(shards) != id }) {
+		return errCrossShard
+	}
+	return bad
 }
 
 func invalid(format string, values ...any) *wire.Refusal {
