@@ -107,6 +107,20 @@ func testWrongTypes(t *testing.T, c *cascade.Client) {
 	}
 }
 
+func testCommandsOnStrings(t *testing.T, c *cascade.Client) {
+	ctx := t.Context()
+	w := must(c.Batch(ctx,
+		cascade.CommandOp([]string{"SET", "{text}", "a", "EX", "1000"}),
+		cascade.CommandOp([]string{"APPEND", "{text}", "bc"}),
+		cascade.CommandOp([]string{"GETEX", "{text}", "EX", "500"})))
+	shows(t, w.Results[1], "3")
+	shows(t, w.Replies[2].Strings(), "[abc]")
+	shows(t, must(c.Query(ctx, []string{"STRLEN", "{text}"})).Value.Int(), "3")
+	if left := must(c.Query(ctx, []string{"TTL", "{text}"})).Value.Int(); left <= 0 || left > 500 {
+		t.Errorf("TTL gave %d of 500 s", left)
+	}
+}
+
 func scoredRun(from, to int) (members []cascade.Scored) {
 	for n := from; n < to; n++ {
 		members = append(members, cascade.Scored{Member: strconv.Itoa(n), Score: float64(n)})

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"net"
 	"os/exec"
+	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -165,4 +168,56 @@ func TestSameRepliesAsValkey(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A server sends most commands on strings as ops. Here the engine runs them, as it does for the Go client, and APPEND is among them.
+func TestTheEngineGivesTheSameRepliesAsValkey(t *testing.T) {
+	t.Parallel()
+	addrs, valkeyAddr := startCluster(t), startValkey(t)
+	position := regexp.MustCompile(`^\[(.*) :\d+ :\d+\]$`)
+	for seed := range uint64(4) {
+		cascade, valkey := dial(t, addrs[int(seed)%len(addrs)]), dial(t, valkeyAddr)
+		cascade.do("HELLO %d", 2+seed%2)
+		valkey.do("HELLO %d", 2+seed%2)
+		commands := withAppends(randomCommands(seed, 1000))
+		want, sent := valkey.pipeline(commands...), throughTheEngine(commands)
+		for i, got := range cascade.pipeline(sent...) {
+			if sent[i] != commands[i] {
+				got = position.ReplaceAllString(got, "$1")
+			}
+			if got != want[i] {
+				t.Fatalf("after %q\n got %s\nwant %s", sent[max(0, i-10):i+1], got, want[i])
+			}
+		}
+	}
+}
+
+// withAppends turns some of the commands into APPENDs, and gives those sets to meet.
+func withAppends(commands []string) []string {
+	for i, line := range commands {
+		if rest, ok := strings.CutPrefix(line, "SET "); ok && len(strings.Fields(rest)) == 2 {
+			commands[i] = "APPEND " + rest
+		} else if rest, ok := strings.CutPrefix(line, "ECHO "); ok && i > 0 && strings.Contains(commands[i-1], "{") {
+			commands[i] = "SADD " + strings.Fields(commands[i-1])[1] + " " + rest
+		}
+	}
+	return commands
+}
+
+// throughTheEngine puts CS.READ or CS.WRITE before each command that is outside MULTI, and has keys of one tag.
+func throughTheEngine(commands []string) []string {
+	sent, queuing := slices.Clone(commands), false
+	for i, line := range commands {
+		words := strings.Fields(line)
+		switch row := command.Named([]byte(words[0])); {
+		case words[0] == "MULTI", words[0] == "EXEC", words[0] == "DISCARD":
+			queuing = words[0] == "MULTI"
+		case queuing, row == nil:
+		case row.Has(command.Writes):
+			sent[i] = "CS.WRITE " + words[1] + " DO " + line
+		case row.Keys == command.OneKey:
+			sent[i] = "CS.READ " + words[1] + " DO " + line
+		}
+	}
+	return sent
 }

@@ -1,0 +1,49 @@
+package migrate
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+func TestWhichCommandsAreRepeated(t *testing.T) {
+	kinds := map[shard.OpKind]string{
+		shard.OpPut: "put", shard.OpDelete: "delete", shard.OpIncrement: "add", shard.OpExpire: "expire", shard.OpCheck: "check", shard.OpCommand: "command",
+	}
+	describe := func(line string, level shard.Level) string {
+		var all []string
+		for _, op := range translate(strings.Fields(line)[0], bytes.Fields([]byte(line)), level) {
+			if op.Kind != shard.OpCheck && op.If != shard.Always {
+				t.Errorf("%s has kept a condition", line)
+			}
+			all = append(all, strings.TrimSuffix(fmt.Sprint(kinds[op.Kind], " ", op.Number), " 0"))
+		}
+		return strings.Join(all, ", ")
+	}
+	for line, want := range map[string]string{
+		"set k v nx get pxat 7": "put 7",
+		"set k v keepttl":       "check, put",
+		"set k v ex 7":          "",
+		"set k v ifeq w":        "",
+		"msetnx a 1 b 2":        "put, put",
+		"unlink a b":            "delete, delete",
+		"decrby k 7":            "check, add -7",
+		"pexpireat k 7 gt":      "check, expire 7",
+		"expire k 7":            "",
+		"append k v":            "check, command",
+		"hset h a 1":            "check, command",
+		"hincrbyfloat h a 1":    "",
+		"smove a b m":           "",
+		"rename a b":            "",
+	} {
+		if got := describe(line, shard.Level5); got != want {
+			t.Errorf("%s becomes %q, want %q", line, got, want)
+		}
+	}
+	if got := describe("append k v", shard.Level4); got != "" {
+		t.Errorf("at level 4, APPEND becomes %q", got)
+	}
+}
