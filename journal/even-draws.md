@@ -11,7 +11,7 @@ So a member was as likely as the 16 gaps before it were wide. A scan goes in the
 | Keep counts for ranges of hashes, and draw a rank | It is exact, but changes the stored form and every write, and does nothing for stored collections. |
 | Scan in another order | It breaks cursors during an upgrade, and `SMEMBERS` gives the same order. |
 | Reject by the width of the gaps, with the density that the size implies | After a scan has removed 99%, the rest lie 100 times as densely, and the bias returns. |
-| Reject, with a density that each command measures | Chosen. `sampler` in `protocol/collection` describes it. |
+| Reject, with a density that each command measures | Chosen. `sampler` in `protocol/command` describes it. |
 
 **Evenness.** The table has the fewest and the most draws of a member, for 500 members with 200 draws each. Fair draws give about 155 to 245.
 

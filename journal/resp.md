@@ -40,6 +40,7 @@ The write path returns integers only, so that receipts stay small. `GETSET` and 
 read, rehearse the ops with the primary's own evaluator, and write under version checks. The first plan was
 to read at age 0. That is needless: the check rejects an old read, and the conflict's position enters the
 session and binds the next one. So the usual case costs a local read and one write, and no round.
+That made one transaction for each round trip on a hot key, and [one engine](one-engine.md) has replaced it.
 
 ## A client that writes before it reads
 

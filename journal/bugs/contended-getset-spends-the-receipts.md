@@ -12,4 +12,6 @@ Status: fixed. No release has it.
 
 **Cost.** A command with large values competes as in the last release, and can get `OVERLOADED`.
 
-**Test.** `TestALargeOldValueIsNotLoggedAfterAFewLosses`.
+From feature level 5, members drop such replies at once, so [the limit](../one-engine.md) holds only below it.
+
+**Test.** `TestALargeOldValueIsNotLogged`.

@@ -1,6 +1,6 @@
 # One other writer made `GETSET` end in `UNKNOWN`
 
-Status: fixed.
+Status: fixed. [One engine](../one-engine.md) has since replaced the turns and rehearsals, and most of the tests named here.
 
 **Found by** the tester of Redis clients.
 
