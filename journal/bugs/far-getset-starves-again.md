@@ -11,6 +11,6 @@ Status: fixed, from feature level 5.
 **First fix.** Each 50 ms that it had competed counted as a loss too. A far `GETSET` of 2,000 bytes had failed 4 times of 4, and then none. Values of over about 8 KB still lost.
 Running it there after two losses was built, and the logged old values then [made other shards' writes fail](contended-getset-spends-the-receipts.md).
 
-**Fix.** From level 5, members drop a reply once its sender has it. So the second attempt [has the primary log the old value](../one-engine.md), and cannot lose. Below that level, each loss earns 256 bytes.
+**Fix.** From level 5, members drop a reply once its sender has it. So the second attempt [has the primary log the old value](../one-engine.md), and cannot lose. Below that level a server may have 32 KiB a second logged so, and 64 KiB at once.
 
-**Tests.** `TestThePrimaryRunsACommandWithALargeOldValueThatKeepsBeingOvertaken`, and for level 4 `TestAFarCommandEarnsItsWayToThePrimaryByWaiting`.
+**Tests.** `TestThePrimaryRunsACommandWithALargeOldValueThatKeepsBeingOvertaken`, and for level 4 `TestAFarCommandThatKeepsLosingIsServedBelowLevel5`.

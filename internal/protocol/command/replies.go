@@ -60,7 +60,7 @@ func RowIn(reply []byte) shard.Row {
 
 // Apply implements Store. Of a run of commands that one caller's write makes on one row, only the last is logged.
 func (e *evaluation) Apply(effect shard.Effect) {
-	if n := len(e.effects); n > e.final && e.supersedes(effect, e.effects[n-1]) {
+	if n := len(e.effects); n > e.final && e.supersedes(&effect, &e.effects[n-1]) {
 		e.size += len(effect.Value) - len(e.effects[n-1].Value)
 		e.effects[n-1] = effect
 		return
@@ -72,10 +72,12 @@ func (e *evaluation) Apply(effect shard.Effect) {
 
 // supersedes reports that an effect can take the place of the one before it. An op on a string
 // may be another caller's, since only commands are set apart.
-func (e *evaluation) supersedes(effect, last shard.Effect) bool {
-	sameRow := effect.Kind == shard.Put && last.Kind == shard.Put && bytes.Equal(effect.Key, last.Key)
-	inCommand := e.runner.store != nil
-	return sameRow && effect.Type == last.Type && (inCommand || effect.Type != shard.TypeString)
+func (e *evaluation) supersedes(effect, last *shard.Effect) bool {
+	if inCommand := e.runner.store != nil; !inCommand && effect.Type == shard.TypeString {
+		return false
+	}
+	bothPut := effect.Kind == shard.Put && last.Kind == shard.Put
+	return bothPut && effect.Type == last.Type && bytes.Equal(effect.Key, last.Key)
 }
 
 // Now implements Clock.

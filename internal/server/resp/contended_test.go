@@ -211,17 +211,38 @@ func TestPipelinedCommandsWithSmallOldValuesShareEntries(t *testing.T) {
 	}
 }
 
-func TestAFarCommandEarnsItsWayToThePrimaryByWaiting(t *testing.T) {
+func TestBelowLevel5ContendedValuesAreLoggedOnlySlowly(t *testing.T) {
 	t.Parallel()
-	f, large, attempts := newFake(), put([]byte("a"), []byte(strings.Repeat("v", 2000)))[0], 13
-	f.apply(large)
-	f.intercept = func(*wire.Request) *wire.Refusal {
-		if attempts--; attempts < 0 {
-			return wire.Refuse(wire.Overloaded, "it has lost too often")
+	const size, commands = 2000, 200
+	f, value := newFake(), put([]byte("a"), bytes.Repeat([]byte("v"), size))[0]
+	f.apply(value)
+	var writes, logged atomic.Int32
+	f.intercept = func(req *wire.Request) *wire.Refusal {
+		if req.Write.Ops[0].Kind == shard.OpRead {
+			logged.Add(1)
+			writes.Store(0)
+		} else if writes.Add(1)%2 == 1 { // Each command loses its first attempt.
+			f.apply(value)
 		}
-		f.apply(large)
 		return nil
 	}
-	_, addr := f.serve(t, Options{Router: farPrimary{f}, Timeout: time.Minute, Level: atLevel(shard.Level4)})
+	began := time.Now()
+	_, addr := f.serve(t, Options{Level: atLevel(shard.Level4)})
+	c := dial(t, addr)
+	for range commands {
+		c.play("GETEX a PERSIST => 'vvv...")
+	}
+	most := keptBytesAtOnce + keptBytesPerSecond*time.Since(began).Seconds()
+	if n := int(logged.Load()); n < keptBytesAtOnce/size || float64(n*size) > most {
+		t.Errorf("%d values of %d bytes were logged, where %.0f bytes may be", n, size, most)
+	}
+}
+
+func TestAFarCommandThatKeepsLosingIsServedBelowLevel5(t *testing.T) {
+	t.Parallel()
+	f, value := newFake(), put([]byte("a"), bytes.Repeat([]byte("v"), 10_000))[0]
+	f.apply(value)
+	f.overtake(value, math.MaxInt32)
+	_, addr := f.serve(t, Options{Router: farPrimary{f}, Level: atLevel(shard.Level4)})
 	dial(t, addr).play("GETSET a 0 => 'vvv...")
 }

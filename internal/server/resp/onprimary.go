@@ -106,20 +106,22 @@ func (t *transaction) runOnPrimary(ctx context.Context, l *lane) *wire.Refusal {
 	defer cancel()
 	tries := contest{precedence: &l.claims}
 	defer tries.end()
-	for lost, tooLargeToLog := 0, false; ; {
+	bytes, lost, tooLargeToLog := 0, false, false
+	mayLog := func(lost bool) bool { return !tooLargeToLog && l.mayLog(bytes, lost) }
+	for {
 		var spared fetched
-		if t.valueKeys != nil {
+		if t.valueKeys != nil && (!lost || !mayLog(true)) {
 			// The rows may be old, since the write checks them. After a failed check, the session holds the position that was missed.
 			tries.begin(ctx, t.valueKeys)
 			before := l.get(ctx, t.valueKeys)
 			if before.refusal != nil {
 				return before.refusal
 			}
-			if tooLargeToLog || !l.mayLog(before.rows, lost) {
+			if bytes = valueBytes(before.rows); !mayLog(false) {
 				spared = fetchedOf(t.valueKeys, before.rows)
 			}
 		}
-		if lost > 0 && competing.Err() != nil {
+		if lost && competing.Err() != nil {
 			return errContended
 		}
 		switch r := t.attempt(ctx, l, spared); {
@@ -128,7 +130,7 @@ func (t *transaction) runOnPrimary(ctx context.Context, l *lane) *wire.Refusal {
 				return bad
 			}
 		case r.failure == shard.ConditionFailed:
-			lost++
+			lost = true
 		case r.failure == shard.EffectsTooLarge && t.valueKeys != nil && spared == nil && !tooLargeToLog:
 			tooLargeToLog = true
 		default:
