@@ -29,6 +29,9 @@ const (
 	KeyPut     ChangeKind = shard.Put
 	KeyDeleted ChangeKind = shard.Delete
 	TagDeleted ChangeKind = shard.DeleteTag // Key is the tag.
+	// ExpiryChanged gives a string of over 1 KiB a new ExpiresAt. It has no Value, since that stays as it was.
+	// A shorter string comes whole, as a KeyPut.
+	ExpiryChanged ChangeKind = shard.SetExpiry
 	// MembersChanged is a write to a collection, which creates it if need be. One that loses its last member is deleted.
 	MembersChanged ChangeKind = shard.PutElement
 )

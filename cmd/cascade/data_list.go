@@ -120,6 +120,7 @@ func newWatchCommand() *cobra.Command {
 		Short: "Print changes as they commit",
 		Long: `Print each change under a tag, or in a whole shard, until interrupted. A line
 has the position, then "put", "del" or "del-tag", the key, and a put's value.
+If only the lifetime of a value of over 1 KiB changes, it has "expire" and the new end.
 
 A change to a collection has lines of "put-member" and "del-member". If they follow
 "new-hash", "new-set" or "new-zset", they are all of its members.` + listingHelp,

@@ -51,6 +51,8 @@ func printEvent(w io.Writer, event cascade.Event) error {
 		switch c.Kind {
 		case cascade.KeyPut:
 			lines = fmt.Appendf(lines, "%d\tput\t%s\t%s\n", event.Position, printable(c.Key), printable(string(c.Value)))
+		case cascade.ExpiryChanged:
+			lines = fmt.Appendf(lines, "%d\texpire\t%s\t%s\n", event.Position, printable(c.Key), cmp.Or(strings.TrimPrefix(expiryNote(c.ExpiresAt), " expires "), "never"))
 		case cascade.MembersChanged:
 			lines = appendMemberChanges(lines, event.Position, &c)
 		case cascade.KeyDeleted:

@@ -29,18 +29,31 @@ const (
 	// ClearElements has no name in its key. It precedes the first elements of a collection that
 	// becomes large, since those of an earlier one may be left.
 	ClearElements
+
+	// SetExpiry gives a string that exists a new ExpiresAt and version, and keeps its value. It needs Level5.
+	SetExpiry
 )
+
+// maxRepeatedBytes is the longest value that an entry repeats when only its key's lifetime changes. A SetExpiry makes
+// each copy that lacks the row in memory read it, which costs more than a short value does on the way.
+const maxRepeatedBytes = 1 << 10
+
+// OfRow reports that an effect of this kind changes the row of one key.
+func (k EffectKind) OfRow() bool { return k == Put || k == Delete || k == SetExpiry }
 
 // OfElements reports that an effect of this kind changes elements, and not a key's row.
 func (k EffectKind) OfElements() bool { return PutElement <= k && k <= ClearElements }
 
-// Effect is one change to the state. Applying it never needs a read (W1).
+// Effect is one change to the state. Applying it never needs the disk (W1).
 type Effect struct {
-	Kind      EffectKind
-	Type      Type // Of a Put.
-	Key       []byte
-	Value     []byte
-	ExpiresAt WallTime
+	Kind EffectKind
+	Type Type // Of a Put.
+	// KeepsValue marks, in a Draft, a Put of the Value that its key has already. The entry may hold a SetExpiry instead.
+	KeepsValue bool
+	ValueBytes uint32 // Of a SetExpiry: the length of the value that it keeps.
+	Key        []byte
+	Value      []byte
+	ExpiresAt  WallTime
 }
 
 // Under reports whether the effect changes a key with this tag. Every effect is under
@@ -60,7 +73,7 @@ func (e Effect) Under(tag []byte) bool {
 //
 //	hash:8 position epoch time request:bytes outcome:bytes effect...
 //	request = [id:16 [date [answered]]]
-//	effect = kind key:bytes [value:bytes [expiresAt [type]]]
+//	effect = kind key:bytes [value:bytes [expiresAt [type]] | valueBytes expiresAt]
 //
 // The hash is little-endian, other numbers are varints, and bytes follow their
 // length. The hash is the XXH3 of all that follows it, seeded with the previous
@@ -131,6 +144,7 @@ type Draft struct {
 	Answered Answered
 	Outcome  PackedOutcome
 	Effects  []Effect
+	Level    Level // The cluster's, which says what the entry may hold.
 }
 
 const hashBytes = 8
@@ -139,7 +153,9 @@ const hashBytes = 8
 func (d Draft) After(prev Point) Entry {
 	size := hashBytes + 4*binary.MaxVarintLen64 + len(d.Request) + 4 + len(d.Outcome)
 	for _, e := range d.Effects {
-		size += len(e.Key) + len(e.Value) + 16
+		if size += len(e.Key) + 16; !d.omitsValue(&e) {
+			size += len(e.Value)
+		}
 	}
 	raw := make([]byte, hashBytes, size)
 	raw = binary.AppendUvarint(raw, uint64(prev.Position+1))
@@ -147,11 +163,19 @@ func (d Draft) After(prev Point) Entry {
 	raw = binary.AppendUvarint(raw, uint64(d.Time))
 	raw = appendBytes(d.appendRequest(raw), d.Outcome)
 	for _, e := range d.Effects {
+		if d.omitsValue(&e) {
+			e.Kind, e.ValueBytes = SetExpiry, uint32(len(e.Value))
+		}
 		raw = appendEffect(raw, e)
 	}
 	hash := chain(prev.Hash, raw)
 	binary.LittleEndian.PutUint64(raw, uint64(hash))
 	return Entry{Point: Point{Position: prev.Position + 1, Epoch: d.Epoch, Hash: hash}, raw: raw}
+}
+
+// omitsValue reports that the entry holds one of the draft's effects as a SetExpiry.
+func (d *Draft) omitsValue(e *Effect) bool {
+	return e.KeepsValue && d.Level >= Level5 && e.Type == TypeString && len(e.Value) > maxRepeatedBytes
 }
 
 func (d *Draft) appendRequest(raw []byte) []byte {
@@ -178,6 +202,8 @@ func appendEffect(raw []byte, e Effect) []byte {
 		return binary.AppendUvarint(appendBytes(raw, e.Value), uint64(e.ExpiresAt))
 	case putHead:
 		return binary.AppendUvarint(binary.AppendUvarint(appendBytes(raw, e.Value), uint64(e.ExpiresAt)), uint64(e.Type))
+	case SetExpiry:
+		return binary.AppendUvarint(binary.AppendUvarint(raw, uint64(e.ValueBytes)), uint64(e.ExpiresAt))
 	case PutElement, publish, publishSharded:
 		return appendBytes(raw, e.Value)
 	default:
@@ -316,6 +342,12 @@ func (r *reader) effect() Effect {
 	switch e.Kind {
 	case Put:
 		e.Value, e.ExpiresAt = r.bytes(), WallTime(r.number())
+	case SetExpiry:
+		length := r.number()
+		if length > MaxValueBytes {
+			r.fail()
+		}
+		e.ValueBytes, e.ExpiresAt = uint32(length), WallTime(r.number())
 	case Delete, DeleteTag:
 	case publish, publishSharded:
 		e.Value = r.bytes()

@@ -12,9 +12,9 @@ func NewKeySet(keys [][]byte) KeySet {
 	return s
 }
 
-// ChangedBy reports whether an effect puts or deletes the row of one of the keys, or deletes its tag.
+// ChangedBy reports whether an effect changes the row of one of the keys, or deletes its tag.
 func (s KeySet) ChangedBy(e Effect) bool {
-	return (e.Kind == Put || e.Kind == Delete) && s.keys[string(e.Key)] || e.Kind == DeleteTag && len(e.Key) > 0 && s.tags[string(e.Key)]
+	return e.Kind.OfRow() && s.keys[string(e.Key)] || e.Kind == DeleteTag && len(e.Key) > 0 && s.tags[string(e.Key)]
 }
 
 // Changes is what some entries do to the rows of a shard.
@@ -31,7 +31,7 @@ func ChangesOf(entries []Entry) Changes {
 		for e := range entry.Effects() {
 			if e.Kind == DeleteTag && len(e.Key) > 0 {
 				deleted[string(e.Key)] = true
-			} else if e.Kind == Put || e.Kind == Delete {
+			} else if e.Kind.OfRow() {
 				keys = append(keys, e.Key)
 			}
 		}

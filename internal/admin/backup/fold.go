@@ -28,7 +28,7 @@ type foldedKey struct {
 	value     []byte
 	expiresAt shard.WallTime
 	members   map[string]*foldedMember // Nil for one that was removed.
-	onBase    bool                     // The base's other members still count.
+	onBase    bool                     // The base's other members still count, or its value if this is a string.
 	begun     bool                     // Some of those have been emitted.
 }
 
@@ -50,8 +50,19 @@ func (f *fold) apply(e shard.Entry) {
 			f.keys[string(c.Key)] = &foldedKey{at: f.changes, deleted: true}
 		case shard.Put:
 			f.put(c)
+		case shard.SetExpiry:
+			f.setExpiry(c)
 		}
 	}
+}
+
+func (f *fold) setExpiry(c command.Change) {
+	k := f.keys[string(c.Key)]
+	if k == nil {
+		k = &foldedKey{onBase: true}
+		f.keys[string(c.Key)] = k
+	}
+	k.at, k.expiresAt = f.changes, c.ExpiresAt
 }
 
 func (f *fold) put(c command.Change) {
@@ -79,6 +90,8 @@ func (f *fold) filter(it item, emit func(item) error) error {
 	switch k := f.keys[string(it.Key)]; {
 	case f.erased[string(shard.Tag(it.Key))] != 0 || k != nil && !k.onBase:
 		return nil
+	case k != nil && !k.kind.IsCollection():
+		it.ExpiresAt = k.expiresAt
 	case k != nil:
 		it.members = slices.DeleteFunc(it.members, func(m command.Member) bool {
 			_, changed := k.members[string(m.Name)]
@@ -101,7 +114,7 @@ func (f *fold) emit(emit func(item) error) (err error) {
 		case k.deleted || k.at < f.erased[string(shard.Tag(it.Key))]:
 		case k.kind.IsCollection():
 			err = it.split(k.eachMember, emit)
-		default:
+		case !k.onBase:
 			err = emit(it)
 		}
 		if err != nil {

@@ -129,7 +129,7 @@ func (w *tagWriter) searchLog(ctx context.Context, through shard.Position) error
 			for effect := range entry.Effects() {
 				switch {
 				case entry.Position > through, !effect.Under(w.tag):
-				case effect.Kind == shard.Put:
+				case effect.Kind == shard.Put, effect.Kind == shard.SetExpiry:
 					w.written[string(effect.Key)] = true
 				case effect.Kind == shard.DeleteTag:
 					w.erased = true

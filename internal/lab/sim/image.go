@@ -37,6 +37,8 @@ func (im *image) apply(e shard.Entry) *image {
 		switch effect.Kind {
 		case shard.Put:
 			next.rows[string(effect.Key)] = shard.Row{Value: effect.Value, Version: e.Position, ExpiresAt: effect.ExpiresAt, Type: effect.Type}
+		case shard.SetExpiry:
+			next.rows[string(effect.Key)] = shard.Row{Value: next.rows[string(effect.Key)].Value, Version: e.Position, ExpiresAt: effect.ExpiresAt}
 		case shard.Delete:
 			delete(next.rows, string(effect.Key))
 		case shard.DeleteTag:

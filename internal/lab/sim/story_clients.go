@@ -25,6 +25,7 @@ var questions = map[string]func(s *story, args []string) string{
 	"lend":   writeCommand(shard.Op{Kind: shard.OpPut, Expiry: shard.ExpiryAfter, Number: 1000}),
 	"lease":  writeCommand(shard.Op{Kind: shard.OpPut, Expiry: shard.ExpiryAfter, Number: time.Hour.Milliseconds()}),
 	"bulk":   writeCommand(shard.Op{Kind: shard.OpPut, Value: make([]byte, shard.MaxValueBytes)}),
+	"extend": writeCommand(shard.Op{Kind: shard.OpExpire, Expiry: shard.ExpiryAfter, Number: time.Hour.Milliseconds()}),
 	"incr":   writeCommand(shard.Op{Kind: shard.OpIncrement, Number: 1}),
 	"delete": writeCommand(shard.Op{Kind: shard.OpDelete}),
 	"retry":  func(s *story, args []string) string { return s.send(s.requests[args[0]], args[1:]) },

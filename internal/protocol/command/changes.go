@@ -82,7 +82,7 @@ func (c *Change) Word() string {
 	if c.Type.IsCollection() {
 		return "members"
 	}
-	return [...]string{shard.Put: "set", shard.Delete: "del", shard.DeleteTag: "deltag"}[c.Kind]
+	return [...]string{shard.Put: "set", shard.Delete: "del", shard.DeleteTag: "deltag", shard.SetExpiry: "expire"}[c.Kind]
 }
 
 // Changes yields an entry's effects, with those on elements gathered into the change of their key.

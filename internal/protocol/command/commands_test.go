@@ -29,7 +29,7 @@ func newCollections() *collections {
 	c := &collections{rows: map[string]shard.Row{}}
 	c.Lookup = func(key []byte) shard.Row {
 		if row, ok := c.overlay.Lookup(key, c.applied, c.pending); ok {
-			return row
+			return row.Row
 		}
 		return c.rows[string(key)]
 	}

@@ -281,7 +281,7 @@ func RowAfter(effect shard.Effect, position shard.Position) shard.Row {
 }
 
 func (e *evaluation) put(op *shard.Op, value []byte, holds shard.Type, old shard.Row) {
-	effect := shard.Effect{Kind: shard.Put, Type: holds, Key: op.Key, Value: value}
+	effect := shard.Effect{Kind: shard.Put, Type: holds, Key: op.Key, Value: value, KeepsValue: op.Kind == shard.OpExpire}
 	switch op.Expiry {
 	case shard.ExpiryKeep:
 		effect.ExpiresAt = old.ExpiresAt

@@ -101,7 +101,7 @@ type primary struct {
 
 func (p *primary) lookup(key []byte) shard.Row {
 	if r, ok := p.overlay.Lookup(key, p.applied, p.pending); ok {
-		return r
+		return r.Row
 	}
 	r := p.state[string(key)]
 	return shard.Row{Value: []byte(r.value), Version: r.version, ExpiresAt: r.expiresAt}

@@ -13,8 +13,12 @@ const (
 // effectNumber orders the effects that an overlay has indexed, from 1.
 type effectNumber int
 
-type pendingRow struct {
+// PendingRow is what unapplied entries leave of a key.
+type PendingRow struct {
 	shard.Row
+	// NeedsValue says that they have only set its expiry, so its value is that of the stored row.
+	NeedsValue bool
+
 	by effectNumber
 }
 
@@ -22,7 +26,7 @@ type pendingRow struct {
 // a lookup needs it, so plain puts cost nothing here.
 type Overlay struct {
 	from, to shard.Position // It reflects the entries after from, up to to.
-	rows     map[string]pendingRow
+	rows     map[string]PendingRow
 	tags     map[string]effectNumber // The last delete of each.
 	effects  effectNumber
 	elements Patch
@@ -32,15 +36,15 @@ type Overlay struct {
 
 // Lookup returns what the entries after applied, given as pending, leave of a
 // key. It reports false if they do not touch it.
-func (o *Overlay) Lookup(key []byte, applied shard.Position, pending []shard.Entry) (shard.Row, bool) {
+func (o *Overlay) Lookup(key []byte, applied shard.Position, pending []shard.Entry) (PendingRow, bool) {
 	if o.reflect(applied, pending); len(pending) == 0 {
-		return shard.Row{}, false
+		return PendingRow{}, false
 	}
 	row, ok := o.rows[string(key)]
 	if o.tags[string(shard.Tag(key))] > row.by {
-		return shard.Row{}, true
+		return PendingRow{}, true
 	}
-	return row.Row, ok
+	return row, ok
 }
 
 // Elements is Lookup for the elements of large collections.
@@ -55,7 +59,7 @@ func (o *Overlay) reflect(applied shard.Position, pending []shard.Entry) {
 		return
 	}
 	if o.rows == nil || o.to < applied || int(applied-o.from) > spareEntries+len(pending) || o.bytes > o.maxBytes {
-		*o = Overlay{from: applied, to: applied, rows: make(map[string]pendingRow), tags: make(map[string]effectNumber)}
+		*o = Overlay{from: applied, to: applied, rows: make(map[string]PendingRow), tags: make(map[string]effectNumber)}
 	}
 	for _, entry := range pending[o.to-applied:] {
 		o.index(entry)
@@ -68,12 +72,19 @@ func (o *Overlay) reflect(applied shard.Position, pending []shard.Entry) {
 func (o *Overlay) index(entry shard.Entry) {
 	o.to, o.bytes = entry.Position, o.bytes+len(entry.Bytes())
 	for effect := range entry.Effects() {
-		if o.effects++; effect.Kind == shard.DeleteTag {
+		o.effects++
+		switch {
+		case effect.Kind == shard.DeleteTag:
 			o.tags[string(effect.Key)] = o.effects
-		} else if effect.Kind.OfElements() {
+		case effect.Kind.OfElements():
 			o.elements.Apply(effect)
-		} else {
-			o.rows[string(effect.Key)] = pendingRow{RowAfter(effect, entry.Position), o.effects}
+		case effect.Kind == shard.SetExpiry:
+			row, written := o.rows[string(effect.Key)]
+			row.Version, row.ExpiresAt, row.by = entry.Position, effect.ExpiresAt, o.effects
+			row.NeedsValue = row.NeedsValue || !written
+			o.rows[string(effect.Key)] = row
+		default:
+			o.rows[string(effect.Key)] = PendingRow{Row: RowAfter(effect, entry.Position), by: o.effects}
 		}
 	}
 }

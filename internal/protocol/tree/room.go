@@ -39,7 +39,7 @@ func (b *Branch) makesRoom(entries []shard.Entry) bool {
 	}
 	for _, e := range entries {
 		for effect := range e.Effects() {
-			if effect.Kind == shard.Put {
+			if effect.Kind == shard.Put || effect.Kind == shard.SetExpiry {
 				return false
 			}
 		}

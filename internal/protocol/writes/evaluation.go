@@ -161,17 +161,26 @@ func (e *evaluation) check(err error) {
 	}
 }
 
+// lookup returns a key's row at the end of the log.
+func (in *inputs) lookup(key []byte) (shard.Row, error) {
+	pending, written := in.overlay.Lookup(key, in.applied, in.pending)
+	if written && !pending.NeedsValue {
+		return pending.Row, nil
+	}
+	row, err := in.rows.Lookup(in.id, key)
+	if written && err == nil {
+		row.Version, row.ExpiresAt = pending.Version, pending.ExpiresAt
+	}
+	return row, err
+}
+
 // Row implements command.Log.
 func (e *evaluation) Row(key []byte) shard.Row {
 	if !e.spend(1) {
 		return shard.Row{}
 	}
-	row, written := e.overlay.Lookup(key, e.applied, e.pending)
-	if !written {
-		var err error
-		row, err = e.rows.Lookup(e.id, key)
-		e.check(err)
-	}
+	row, err := e.lookup(key)
+	e.check(err)
 	if row.ExpiresAt != 0 {
 		e.checkDeadline(row)
 	}

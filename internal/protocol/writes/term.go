@@ -80,6 +80,7 @@ func (t *Term) Idle() bool { return len(t.waiters)+len(t.held) == 0 && !t.index.
 func (t *Term) Append(d shard.Draft) shard.Entry {
 	agreed := t.host.TimeOfDay()
 	d.Epoch = t.copy.Config().Epoch
+	d.Level = t.host.Level
 	d.Time = t.logTime()
 	d.Date = min(max(t.host.Wall, agreed.Earliest), agreed.Latest)
 	e := d.After(t.copy.Last())
@@ -95,15 +96,14 @@ func (t *Term) logTime() shard.LogTime {
 
 // Row returns a key's row at the end of the log. It may wait for the disk, so it is not for users' keys.
 func (t *Term) Row(key []byte) shard.Row {
-	if row, ok := t.unappliedRow(key); ok {
-		return row
-	}
-	row, err := t.host.State.Lookup(t.copy.ID, key)
+	applied := t.copy.Applied()
+	in := inputs{id: t.copy.ID, rows: t.host.State, overlay: &t.overlay, applied: applied, pending: t.copy.After(applied)}
+	row, err := in.lookup(key)
 	t.host.Fail(err)
 	return row
 }
 
-func (t *Term) unappliedRow(key []byte) (_ shard.Row, written bool) {
+func (t *Term) unappliedRow(key []byte) (_ command.PendingRow, written bool) {
 	applied := t.copy.Applied()
 	return t.overlay.Lookup(key, applied, t.copy.After(applied))
 }

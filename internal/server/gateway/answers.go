@@ -5,6 +5,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -19,6 +20,7 @@ type answers struct{ filled route.Answered[*outbox] }
 // outbox is one client's next frame.
 type outbox struct {
 	conn  *link.Conn
+	level shard.Level // The newest that the client supports.
 	mu    sync.Mutex
 	frame *[]byte // Nil while it is empty.
 }
@@ -30,7 +32,7 @@ func (a *answers) add(o *outbox, response *wire.Response) {
 	if first {
 		o.frame = spareFrames.Get().(*[]byte)
 	}
-	if *o.frame = response.Append(*o.frame); len(*o.frame) >= wire.FullFrameBytes {
+	if *o.frame = response.Suit(o.level).Append(*o.frame); len(*o.frame) >= wire.FullFrameBytes {
 		o.send()
 	}
 	o.mu.Unlock()

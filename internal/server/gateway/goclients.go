@@ -65,7 +65,7 @@ func (s *goClients) serve(socket net.Conn, first []byte, admitted, ended func())
 			return
 		}
 		c := &goClient{goClients: s, conn: conn, access: hello.Access, level: hello.Level}
-		c.outbox.conn = conn
+		c.outbox.conn, c.outbox.level = conn, hello.Level
 		conn.Defer(s.held.Count(conn))
 		conn.Defer(func() {
 			for _, id := range c.places.allRouted() {

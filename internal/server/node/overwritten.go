@@ -196,7 +196,7 @@ func keptMemberOf(m commands.Member) (kept keptMember) {
 	return kept
 }
 
-var keptOps = map[shard.EffectKind]string{shard.Put: "put", shard.Delete: "delete", shard.DeleteTag: "delete-tag"}
+var keptOps = map[shard.EffectKind]string{shard.Put: "put", shard.SetExpiry: "expire", shard.Delete: "delete", shard.DeleteTag: "delete-tag"}
 
 // writeLog writes every effect that the log holds of a shard, oldest first.
 func writeLog(w io.Writer, log replica.Log, id shard.ID) error {

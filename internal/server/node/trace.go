@@ -30,6 +30,8 @@ func traced(entries []shard.Entry, req *wire.Request, oldest shard.WallTime) (ke
 			switch {
 			case !keys.ChangedBy(effect):
 				continue
+			case !req.Values && effect.Kind == shard.SetExpiry: // Without its value, that is a put, which any gateway can read.
+				effect.Kind = shard.Put
 			case !req.Values:
 				effect.Value = nil
 			case effect.Kind == shard.Put && e.Date() < oldest:

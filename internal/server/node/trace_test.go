@@ -16,6 +16,8 @@ func TestATraceShowsNoOtherKeyAndNoOldValue(t *testing.T) {
 		{{Kind: shard.DeleteTag, Key: []byte("u")}},
 		{{Kind: shard.DeleteTag, Key: []byte("t")}},
 		{{Kind: shard.Delete, Key: []byte("t")}},
+		{{Kind: shard.SetExpiry, Key: []byte("{t}k")}},
+		nil,
 	} {
 		entries = append(entries, shard.Draft{Date: written, Effects: effects}.After(shard.Point{Position: shard.Position(i)}))
 	}
@@ -24,8 +26,8 @@ func TestATraceShowsNoOtherKeyAndNoOldValue(t *testing.T) {
 		oldest shard.WallTime
 		want   string
 	}{
-		{false, written + 1, " 1:{t}k= 3:t= 4:"},
-		{true, written, " 1:{t}k=v 3:t= 4:"},
+		{false, written + 1, " 1:{t}k= 3:t= 5:{t}k= 6:"},
+		{true, written, " 1:{t}k=v 3:t= 5:{t}k= 6:"},
 		{true, written + 1, "TRIMMED"},
 	} {
 		kept, refusal := traced(entries, &wire.Request{Keys: [][]byte{[]byte("{t}k")}, Values: c.values}, c.oldest)
@@ -37,6 +39,9 @@ func TestATraceShowsNoOtherKeyAndNoOldValue(t *testing.T) {
 			got += fmt.Sprintf(" %d:", e.Position)
 			for effect := range e.Effects() {
 				got += fmt.Sprintf("%s=%s", effect.Key, effect.Value)
+				if effect.Kind == shard.SetExpiry && !c.values {
+					t.Error("a gateway of the last release could not check its watches")
+				}
 			}
 		}
 		if got != c.want {

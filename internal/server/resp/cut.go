@@ -80,6 +80,8 @@ func applyToRows(effect shard.Effect, at shard.Position, keys [][]byte, rows []s
 		case effect.Kind == shard.Put && bytes.Equal(effect.Key, key):
 			rows[i] = command.RowAfter(effect, at)
 			rows[i].Key, rows[i].Value = key, bytes.Clone(effect.Value) // Or it would keep its page alive.
+		case effect.Kind == shard.SetExpiry && bytes.Equal(effect.Key, key):
+			rows[i].Version, rows[i].ExpiresAt = at, effect.ExpiresAt
 		case effect.Kind == shard.Delete && bytes.Equal(effect.Key, key),
 			effect.Kind == shard.DeleteTag && bytes.Equal(effect.Key, shard.Tag(key)):
 			rows[i] = shard.Row{}

@@ -108,3 +108,11 @@ func TestAFarReaderOfBusyKeysIsAnswered(t *testing.T) {
 		}
 	}
 }
+
+func TestANewLifetimeBeforeACutKeepsTheValueThatWasRead(t *testing.T) {
+	keys, rows := [][]byte{[]byte("a"), []byte("b")}, []shard.Row{{Value: []byte("x"), Version: 1, ExpiresAt: 5}, {Version: 2}}
+	applyToRows(shard.Effect{Kind: shard.SetExpiry, Key: keys[0], ExpiresAt: 9}, 3, keys, rows)
+	if got := rows[0]; string(got.Value) != "x" || got.Version != 3 || got.ExpiresAt != 9 || rows[1].Version != 2 {
+		t.Errorf("the rows are %+v", rows)
+	}
+}

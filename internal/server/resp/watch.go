@@ -161,7 +161,7 @@ func (t *transaction) searchWatches(ctx context.Context, l *lane, watches []shar
 		}
 	}
 	switch bad := l.searchLog(ctx, l.view, s, func(at shard.Position, effect shard.Effect) bool {
-		t.broken = effect.Kind == shard.Put && at >= since[string(effect.Key)]
+		t.broken = (effect.Kind == shard.Put || effect.Kind == shard.SetExpiry) && at >= since[string(effect.Key)]
 		return !t.broken
 	}); {
 	case bad == nil:

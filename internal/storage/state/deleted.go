@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -126,10 +127,11 @@ func (sc *scanner) offerUnhidden(it *reading, h *hider) error {
 	for ok := it.first(); ok; ok = !sc.full && it.next() {
 		key := it.key()[sc.skip:]
 		// An overlay row that hides this one may fill the page.
-		for len(sc.overlay) > 0 && !sc.full && sc.compare(sc.overlay[0].Key, key) <= 0 {
+		for len(sc.overlay) > 0 && !sc.full && sc.compare(sc.overlay[0].Key, key) <= 0 && sc.overlay[0].Type != bareString {
 			sc.takeOverlay()
 		}
-		if !h.inFrozen(key) && !h.inActive(key) {
+		lendsValue := len(sc.overlay) > 0 && bytes.Equal(sc.overlay[0].Key, key)
+		if lendsValue || !h.inFrozen(key) && !h.inActive(key) {
 			if err := sc.offerCopy(key, it.value()); err != nil {
 				return err
 			}

@@ -87,7 +87,7 @@ func (t *table) expired(now shard.WallTime, limit, stale int, newer *table, foun
 		e := heap.Pop(&t.expiries).(expiring)
 		key := t.key(e.row)
 		if _, hidden := newer.lookup(key, uint64(t.nodes[e.row].hash)); !hidden && t.nodes[e.row].expires == e.at {
-			found.add(string(key), t.nodes[e.row].holds)
+			found.add(string(key), wholeType(t.nodes[e.row].holds))
 			live = append(live, e)
 		} else {
 			stale--

@@ -13,6 +13,9 @@ import (
 // onDisk marks, within Get, a row that memory did not have.
 const onDisk = shard.Position(math.MaxUint64)
 
+// needsDisk reports that fromMemory has left a row, or its value, to fromDisk.
+func needsDisk(row *shard.Row) bool { return row.Version == onDisk || row.Type == bareString }
+
 // Get appends one row for each key to rows, absent keys included, and returns
 // the position that all of them reflect (R2). A row's key is the caller's, and
 // its value is in the arena. Rows past their expiry stay until their logged
@@ -31,7 +34,7 @@ func (s *Store) Get(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena) 
 			sh.mu.RUnlock()
 			return rows[:first], 0, err
 		}
-		missed = missed || row.Version == onDisk
+		missed = missed || needsDisk(row)
 	}
 	if !missed {
 		sh.mu.RUnlock()
@@ -44,8 +47,8 @@ func (s *Store) Get(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena) 
 		return rows[:first], 0, err
 	}
 	for i := first; i < len(rows) && err == nil; i++ {
-		if rows[i].Version == onDisk {
-			if rows[i], err = s.fromDisk(sh, view, files, rows[i].Key, arena); err == nil {
+		if needsDisk(&rows[i]) {
+			if rows[i], err = s.fromDisk(sh, view, files, rows[i], arena); err == nil {
 				err = budget.spend(&rows[i], arena)
 			} else if errors.Is(err, ErrOnDisk) {
 				askForRest(files, id, rows[i+1:], arena)
@@ -61,7 +64,7 @@ func (s *Store) Get(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena) 
 // askForRest has the kernel start to read the rows that memory did not have.
 func askForRest(files *reading, id shard.ID, rows []shard.Row, arena *Arena) {
 	for i := range rows {
-		if rows[i].Version == onDisk {
+		if needsDisk(&rows[i]) {
 			arena.scratch = appendRowKey(arena.scratch[:0], id, rows[i].Key)
 			files.askFor(arena.scratch)
 		}
@@ -85,14 +88,16 @@ func (s *Store) cacheKey(space cacheSpace, key []byte) cacheKey {
 	return cacheKey{space, key, maphash.Bytes(s.seed, key)}
 }
 
-// fromMemory fills in the row of row.Key, or gives it the version onDisk. The
-// caller holds sh.mu.
+// fromMemory fills in the row of row.Key, or leaves one that needsDisk. The caller holds sh.mu.
 func (s *Store) fromMemory(sh *shardState, row *shard.Row, arena *Arena) {
 	k := s.cacheKey(sh.rows, row.Key)
 	if !sh.erasing && s.fromCache(k, row, arena) {
 		return
 	}
 	if found, ok := sh.fromTables(k); ok {
+		if found.Type == bareString && sh.erasing && s.fromCache(k, row, arena) {
+			return
+		}
 		found.Key = row.Key
 		*row = arena.keepValue(found)
 	} else if !sh.erasing || !s.fromCache(k, row, arena) {
@@ -112,20 +117,28 @@ func (sh *shardState) fromTables(k cacheKey) (shard.Row, bool) {
 	return sh.frozen.lookup(k.key, k.hash)
 }
 
-// fromDisk reads key's row, and caches it unless it has changed since the given view.
-func (s *Store) fromDisk(sh *shardState, view diskView, files *reading, key []byte, arena *Arena) (shard.Row, error) {
-	arena.scratch = appendRowKey(arena.scratch[:0], sh.id, key)
-	stored, err := files.storedRow(arena.scratch)
+// fromDisk completes a row that needsDisk. It caches it, unless its value has changed since the given view.
+func (s *Store) fromDisk(sh *shardState, view diskView, files *reading, wanted shard.Row, arena *Arena) (shard.Row, error) {
+	arena.scratch = appendRowKey(arena.scratch[:0], sh.id, wanted.Key)
+	row, err := files.row(arena.scratch, wanted.Key)
 	if err != nil {
 		return shard.Row{}, err
 	}
 	sh.mu.RLock()
-	k := s.cacheKey(sh.rows, key)
-	if _, changed := sh.fromTables(k); sh.view == view && !changed {
-		s.cache.put(k, nil, stored, spareRowBytes)
+	k := s.cacheKey(sh.rows, wanted.Key)
+	switch newer, changed := sh.fromTables(k); {
+	case sh.view != view:
+	case !changed:
+		s.cacheRow(k, row)
+	case newer.Type == bareString:
+		if whole, err := withValueOf(row, newer); err == nil {
+			s.cacheRow(k, whole)
+		}
 	}
 	sh.mu.RUnlock()
-	row, err := parseRow(key, stored)
+	if wanted.Type == bareString {
+		row, err = withValueOf(row, wanted)
+	}
 	return arena.keepValue(row), err
 }
 

@@ -31,7 +31,7 @@ func (p *lonePrimary) patch() *command.Patch {
 
 func (p *lonePrimary) Row(key []byte) shard.Row {
 	if row, ok := p.overlay.Lookup(key, p.applied.store.Position(0), p.pending); ok {
-		return row
+		return row.Row
 	}
 	row, err := p.applied.store.Lookup(0, key)
 	p.applied.must(err)

@@ -36,6 +36,8 @@ func (v version) afterAs(e shard.Entry, at shard.Position) version {
 		switch effect.Kind {
 		case shard.Put:
 			rows[string(effect.Key)] = shard.Row{Key: effect.Key, Value: effect.Value, Version: at, ExpiresAt: effect.ExpiresAt, Type: effect.Type}
+		case shard.SetExpiry:
+			rows[string(effect.Key)] = shard.Row{Key: effect.Key, Value: rows[string(effect.Key)].Value, Version: at, ExpiresAt: effect.ExpiresAt}
 		case shard.Delete:
 			delete(rows, string(effect.Key))
 		case shard.DeleteTag:
@@ -122,6 +124,24 @@ func (m *machine) apply(t *rapid.T) {
 	for _, e := range entries {
 		clear(e.Bytes()) // The store must keep no reference.
 	}
+}
+
+// setExpiries gives some of a shard's strings new lifetimes, and may first drop them from the cache.
+func (m *machine) setExpiries(t *rapid.T) {
+	id, cold := anyShard.Draw(t, "shard"), rapid.Bool().Draw(t, "cold")
+	v := m.now(id)
+	var effects []shard.Effect
+	for _, key := range modelKeys {
+		if row := v.rows[string(key)]; row.Exists() && row.Type == shard.TypeString && rapid.Bool().Draw(t, "chosen") {
+			effects = append(effects, newExpiry(string(key), string(row.Value), shard.WallTime(rapid.IntRange(0, 5).Draw(t, "expires"))))
+		}
+		if cold {
+			m.store.cache.remove(m.store.cacheKey(m.store.shard(id).rows, key))
+		}
+	}
+	e := nextEntry(v.point, v.time, append(effects, rapid.SliceOfN(anyEffect, 0, 2).Draw(t, "effects")...)...)
+	m.history[id] = append(m.history[id], v.after(e))
+	check(t, m.store.Apply(id, []shard.Entry{e}))
 }
 
 func sameRows(a, b shard.Row) bool {
@@ -364,6 +384,7 @@ func TestMatchesModel(t *testing.T) {
 			"flush": m.flush, "begin flush": m.startFlush, "crash": m.crash, "reopen": m.reopen,
 			"snapshot": m.snapshot, "install": m.install, "rebase": m.rebase, "expunge": m.expunge,
 			"collect": m.collect, "collect2": m.collect, "collect3": m.collect, "elements": m.elements,
+			"set expiries": m.setExpiries, "set expiries2": m.setExpiries,
 		})
 	})
 }

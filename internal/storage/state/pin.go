@@ -59,8 +59,8 @@ func (v *View) setPin() error {
 		return err
 	}
 	for i := 0; i < len(v.heads) && err == nil; i++ {
-		if v.heads[i].Version == onDisk {
-			v.heads[i], err = s.fromDisk(sh, p.disk, files, v.heads[i].Key, v.arena)
+		if needsDisk(&v.heads[i]) {
+			v.heads[i], err = s.fromDisk(sh, p.disk, files, v.heads[i], v.arena)
 		}
 	}
 	if err == nil && v.arena.Outgrown() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/device"
 )
 
@@ -135,6 +136,15 @@ func (g *reading) storedRow(key []byte) ([]byte, error) {
 		}
 	}
 	return absentRow, g.err
+}
+
+// row is storedRow, parsed. The row refers to key, and its value is valid until the next call.
+func (g *reading) row(storedKey, key []byte) (shard.Row, error) {
+	stored, err := g.storedRow(storedKey)
+	if err != nil {
+		return shard.Row{}, err
+	}
+	return parseRow(key, stored)
 }
 
 // askFor has the kernel start to read the first block that storedRow would, when the reading finishes.

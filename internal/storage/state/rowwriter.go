@@ -27,9 +27,13 @@ func (w *rowWriter) storedKey(dst []byte, r ref) []byte {
 	return w.table.section.appendKey(dst, w.frozen.sh.id, w.table.key(r))
 }
 
+// write leaves an error in the file.
 func (w *rowWriter) write(r ref) {
 	row := w.table.row(r)
 	w.change = change{w.storedKey(w.change.key[:0], r), appendRow(w.change.value[:0], row), !row.Exists()}
+	if row.Type == bareString && w.file.err == nil {
+		w.change.value, w.file.err = w.store.appendWhole(w.change.value[:0], w.change.key, row)
+	}
 	w.purge.deleteBelow(w.change.key)
 	w.file.write(w.change)
 	w.wrote(r, w.change.delete)

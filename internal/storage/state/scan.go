@@ -250,6 +250,15 @@ func (sc *scanner) offer(key, stored []byte) error {
 		if order > 0 {
 			break
 		}
+		if order == 0 && sc.overlay[0].Type == bareString {
+			row, err := parseRow(key, stored)
+			if err == nil {
+				sc.overlay[0], err = withValueOf(row, sc.overlay[0])
+			}
+			if err != nil {
+				return err
+			}
+		}
 		if sc.takeOverlay(); order == 0 {
 			return nil
 		}

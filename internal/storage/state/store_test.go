@@ -232,7 +232,7 @@ func TestASlowReaderDoesNotCacheAnOldRow(t *testing.T) {
 	it, err := s.disk.read(nil, search{mayWait: true})
 	check(t, err)
 	write(t, s, 0, put("k", "new"))
-	_, err = s.fromDisk(sh, sh.view, it, key, &Arena{})
+	_, err = s.fromDisk(sh, sh.view, it, shard.Row{Key: key}, &Arena{})
 	check(t, it.finish(err))
 	row, err := s.Lookup(0, key)
 	if check(t, err); string(row.Value) != "new" {

@@ -101,10 +101,7 @@ func (s *Store) staleAmong(f *frozenShard, part []indexRow) (deletes []change, e
 		_, _, key, _ := splitStoredKey(rowKey)
 		row, decided := f.table.lookup(key, maphash.Bytes(s.seed, key))
 		if !decided {
-			var stored []byte
-			if stored, err = disk.storedRow(rowKey); err == nil {
-				row, err = parseRow(key, stored)
-			}
+			row, err = disk.row(rowKey, key)
 		}
 		if e := (expiryKey{rank: part[i].rank}); !e.describes(row) {
 			e.key = string(key)

@@ -63,6 +63,7 @@ type table struct {
 	nodes    []node
 	chunks   [][]byte
 	erasures int // Tags that are erased.
+	bareRows int // At least as many as it has. See bare.go.
 	spared   ref // No cleared node below this is used again, since a pin may still read its tree.
 	bytes    int64
 
