@@ -25,6 +25,9 @@ import (
 
 const archiveName = "archive.json"
 
+// archiveFormat is that of archive.json. Its entries tell their own forms.
+const archiveFormat = 3
+
 // archive is an archive's first file.
 type archive struct {
 	Format  int             `json:"format"`
@@ -48,8 +51,8 @@ func readArchive(ctx context.Context, store depot.Store) (a *archive, _ error) {
 		}
 		return nil
 	})
-	if a != nil && a.Format > collectionsFormat {
-		return nil, tooNew(depot.Path(store, archiveName), a.Format, collectionsFormat)
+	if a != nil && a.Format > archiveFormat {
+		return nil, tooNew(depot.Path(store, archiveName), a.Format, archiveFormat)
 	}
 	return a, err
 }
@@ -61,7 +64,7 @@ func (c *Cluster) openArchive(ctx context.Context, store depot.Store) (*archive,
 	case err != nil:
 		return nil, err
 	case len(names) == 0:
-		text, _ := json.Marshal(archive{Format: collectionsFormat, Cluster: id, Started: now(), Shards: c.shards, Groups: c.groups()})
+		text, _ := json.Marshal(archive{Format: archiveFormat, Cluster: id, Started: now(), Shards: c.shards, Groups: c.groups()})
 		if err := store.Create(ctx, archiveName, append(text, '\n')); err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, err
 		}

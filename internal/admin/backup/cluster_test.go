@@ -266,8 +266,8 @@ func testDamageIsRefused(t *testing.T, c *Cluster, dir string) {
 		{last, func(b []byte) []byte { return b[:len(b)-1] }, last + " is damaged: it has"},
 		{last, nil, last},
 		{manifest, replace(`"position": `, `"position": 1`), "checksum is wrong"},
-		{manifest, replace(`"format": 1`, `"format": 5`), "has format 5"},
-		{manifest, replace(`"format": 1`, `"format": 2`), "checksum is wrong"},
+		{manifest, replace(`"format": 4`, `"format": 5`), "has format 5"},
+		{manifest, replace(`"format": 4`, `"format": 2`), "checksum is wrong"},
 		{manifest, func(b []byte) []byte { return b[:len(b)/2] }, "is damaged"},
 		{manifest, nil, "holds no backup"},
 	} {

@@ -121,10 +121,8 @@ func TestCollectionsAreCarriedWhole(t *testing.T) {
 		from.withMembers([]any{"ZADD", shopKey(2)}, func(name string) []any { return []any{len(name), name} })
 	}
 	first := from.contents()
-	m, err := c.Backup(t.Context(), backedUp, false)
-	if must(t, err); m.Format != collectionsFormat {
-		t.Errorf("a release that knows no collections would take format %d", m.Format)
-	}
+	_, err := c.Backup(t.Context(), backedUp, false)
+	must(t, err)
 	var lines bytes.Buffer
 	if _, err = c.Export(t.Context(), &lines); err != nil || !bytes.Contains(lines.Bytes(), []byte(`"type":"zset","continues":true`)) {
 		t.Fatalf("the export has no sorted set of several lines: %v", err)

@@ -55,10 +55,9 @@ type dump struct {
 	tally   *tally
 	preface []byte
 
-	digest      *digest
-	rows        int64
-	collections bool
-	line        []byte
+	digest *digest
+	rows   int64
+	line   []byte
 }
 
 // overwriting returns a restart that replaces a file's bytes from start on.
@@ -82,7 +81,7 @@ func (d *dump) add(row item) error {
 		return fmt.Errorf("the cluster holds only part of a backup, as its key %.100q shows; finish that with `cascade restore --resume`. "+
 			"Deleting the key would open its shard with rows missing, so do that only if no restore made it", row.Key)
 	}
-	d.rows, d.collections = d.rows+1, d.collections || row.Type.IsCollection()
+	d.rows++
 	d.tally.rows.Add(1)
 	d.line = appendLine(d.line[:0], row)
 	_, err := d.out.Write(d.line)
@@ -101,7 +100,7 @@ func (c *Cluster) dumpShard(ctx context.Context, id shard.ID, d *dump) (*Part, e
 	d.tally.shards.Add(1)
 	return &Part{
 		Shard: id, Position: from.at.Position, Node: from.node, point: from.at,
-		Rows: d.rows, Bytes: d.digest.bytes, SHA256: d.digest.sum(), Collections: d.collections,
+		Rows: d.rows, Bytes: d.digest.bytes, SHA256: d.digest.sum(),
 	}, nil
 }
 

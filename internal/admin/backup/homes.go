@@ -26,9 +26,7 @@ func (c *Cluster) noteHomes(ctx context.Context, m *Manifest) error {
 			return fmt.Errorf("no node tells the cluster's homes: %w", err)
 		}
 	}
-	if m.Homes = s.Layout.AllHomes(); len(m.Homes) > 0 {
-		m.Format = max(m.Format, homesFormat)
-	}
+	m.Homes = s.Layout.AllHomes()
 	return nil
 }
 

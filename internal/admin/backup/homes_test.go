@@ -25,15 +25,13 @@ func TestOnlyARestoreReplacesHomes(t *testing.T) {
 	}
 	c, dir := connect(t, cluster, "admin"), t.TempDir()
 	m, err := c.Backup(t.Context(), depot.Folder(dir), false)
-	if must(t, err); m.Format != Format {
-		t.Errorf("a backup without homes has format %d, which the last release cannot read", m.Format)
-	}
+	must(t, err)
 	m.Homes = homes
 	must(t, manifestIn(dir).write(t.Context(), m))
 	_, err = c.Restore(t.Context(), folder(dir), false)
 	must(t, err)
 	m, err = c.Backup(t.Context(), depot.Folder(t.TempDir()), false)
-	if must(t, err); m.Format != homesFormat || !m.Homes.Keeps(homes) {
-		t.Errorf("the next backup has format %d and the homes %v", m.Format, m.Homes)
+	if must(t, err); !m.Homes.Keeps(homes) {
+		t.Errorf("the next backup has the homes %v", m.Homes)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/admin/depot"
@@ -16,17 +15,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/textfile"
 )
 
-// A backup has the lowest format that can hold it, so that older programs read what they can, and refuse the rest.
-const (
-	// Format is that of a backup of strings.
-	Format = 1
-	// homesFormat has homes, whose tags a program that knows none would lose.
-	homesFormat = 2
-	// collectionsFormat has collections, or is an archive.
-	collectionsFormat = 3
-	// newestFormat names the files of some shards.
-	newestFormat = 4
-)
+// Format is that of the backups which this program writes. Each earlier one only lacks something, so all are read
+// alike: format 3 names no files, 2 has no collections either, and 1 no homes.
+const Format = 4
 
 // Manifest describes a backup, or an export that has not finished.
 type Manifest struct {
@@ -47,7 +38,7 @@ type Part struct {
 	Rows     int64          `json:"rows"`
 	Bytes    int64          `json:"bytes"`
 	SHA256   string         `json:"sha256"`
-	// Collections says that some of its rows are hashes, sets or sorted sets.
+	// Collections is no longer set or used, but the checksums of earlier releases cover it.
 	Collections bool `json:"collections,omitempty"`
 	// File is its name, unless that is the plain one of its shard.
 	File string `json:"file,omitempty"`
@@ -74,18 +65,9 @@ func (m *Manifest) sum() string {
 	return fmt.Sprintf("%x", sha256.Sum256(text))
 }
 
-func (m *Manifest) hasCollections() bool {
-	return slices.ContainsFunc(m.Shards, func(p *Part) bool { return p != nil && p.Collections })
-}
-
 // encode sets the format and the checksum, and returns the file.
 func (m *Manifest) encode() []byte {
-	if m.hasCollections() {
-		m.Format = collectionsFormat
-	}
-	if slices.ContainsFunc(m.Shards, func(p *Part) bool { return p != nil && p.File != "" }) {
-		m.Format = newestFormat
-	}
+	m.Format = Format
 	m.Checksum = m.sum()
 	text, _ := json.MarshalIndent(m, "", "  ") // As in sum.
 	return append(text, '\n')
@@ -115,8 +97,8 @@ func (f manifestFile) read(ctx context.Context) (m *Manifest, _ error) {
 		return errors.New("its checksum is wrong")
 	})
 	switch {
-	case m != nil && m.Format > newestFormat: // First, since a newer one may not parse.
-		return nil, tooNew(f.String(), m.Format, newestFormat)
+	case m != nil && m.Format > Format: // First, since a newer one may not parse.
+		return nil, tooNew(f.String(), m.Format, Format)
 	case err != nil:
 		return nil, err
 	}

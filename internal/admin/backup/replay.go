@@ -133,9 +133,6 @@ func (s *source) take(r *replay, e datedEntry) error {
 		if r.last = e.Point; !r.dry {
 			r.pending = e.appendTo(r.pending)
 		}
-		for effect := range e.Effects() {
-			s.manifest.Shards[e.shard].Collections = s.manifest.Shards[e.shard].Collections || effect.Type.IsCollection()
-		}
 	}
 	return nil
 }

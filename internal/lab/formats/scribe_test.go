@@ -170,6 +170,7 @@ func (s *scribe) writeLifetimes(round int) {
 		s.expire(fmt.Sprint("persisted", round), time.Time{})
 	}
 	s.expire("renewed", oneDay)
+	s.expire("large1", oneDay) // In the second round, its value is only in the state and in the archive's base.
 	s.expire(fmt.Sprint(cascade.TypeHash, smallCount), oneDay)
 	s.expire(fmt.Sprint(cascade.TypeSortedSet, largeCount), oneDay)
 }
