@@ -1,5 +1,7 @@
 # The feature level
 
+What this says of releases before 6e8a7280 has since [been deleted](one-level.md).
+
 **The problem.** New kinds of message, entry and layout field need to know that no older program will meet them. All there was was one flag, `Layout.Upgraded`,
 which could fall again and refused nobody. Three releases could run together, and about 50 files made allowances for that. A planner or command of an older
 release dropped the layout's fields that it did not know, so a second key kept them, and the next writer put them back.

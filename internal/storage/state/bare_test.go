@@ -2,6 +2,8 @@ package state
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -80,5 +82,38 @@ func TestANewExpiryOfAMissingRowIsDamage(t *testing.T) {
 	write(t, s, 0, newExpiry("k", "value", 7))
 	if err := s.Close(); !errors.Is(err, ErrDamaged) {
 		t.Errorf("the flush ended with %v", err)
+	}
+}
+
+// BenchmarkNewExpiries times what a copy spends on a new expiry for a row that is only in its files, from the
+// entry to the end of the flush. The files are in the page cache.
+func BenchmarkNewExpiries(b *testing.B) {
+	for _, size := range []int{100, 1000, 4000, 200_000} {
+		for _, form := range []string{"whole", "bare"} {
+			b.Run(fmt.Sprintf("%d/%s", size, form), func(b *testing.B) {
+				s, err := Open(Options{Dir: b.TempDir()})
+				check(b, err)
+				defer s.Close()
+				value, rows := make([]byte, size), min(20_000, 20_000_000/size)
+				round := func(bare bool, until shard.WallTime) {
+					random := rand.NewChaCha8([32]byte{})
+					for i := range rows {
+						e := shard.Effect{Kind: shard.Put, Key: fmt.Append(nil, i), Value: value, ExpiresAt: until}
+						_, _ = random.Read(value)
+						if bare {
+							e.Kind, e.ValueBytes = shard.SetExpiry, uint32(size)
+						}
+						s.cache.remove(s.cacheKey(s.shard(0).rows, e.Key))
+						write(b, s, 0, e)
+					}
+					check(b, s.Flush())
+				}
+				round(false, 0)
+				for until := shard.WallTime(1); b.Loop(); until++ {
+					round(form == "bare", until)
+				}
+				b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*rows), "µs/row")
+			})
+		}
 	}
 }
