@@ -7,19 +7,22 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// Changing an expiry logs the value again, and a condition reads it. So a short
-// series on a value of a megabyte can be a great deal of work for one step.
+// Changing an expiry reads the value, and at level 4 logs it again. A condition reads it too. So a
+// short series on a value of a megabyte can be a great deal of work for one step.
 func TestASeriesOnALargeValueIsTakenInBoundedPieces(t *testing.T) {
+	expire := shard.Op{Kind: shard.OpExpire, Key: []byte("k"), Expiry: shard.ExpiryAfter, Number: time.Hour.Milliseconds()}
 	for name, c := range map[string]struct {
+		level              string
 		op                 shard.Op
 		parts, mostPending int
 	}{
-		"logged": {shard.Op{Kind: shard.OpExpire, Key: []byte("k"), Expiry: shard.ExpiryAfter, Number: time.Hour.Milliseconds()}, 40, 20},
-		"read":   {shard.Op{Kind: shard.OpCheck, Key: []byte("k"), If: shard.IfExists}, 200, 200},
+		"logged":   {"level=4", expire, 40, 20},
+		"extended": {"level=5", expire, 200, 200},
+		"read":     {"level=5", shard.Op{Kind: shard.OpCheck, Key: []byte("k"), If: shard.IfExists}, 200, 200},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := &story{requests: make(map[string]*request)}
-			if err := s.begin([]string{"cluster", "nodes=3"}, 1, traceOutput(t)); err != nil {
+			if err := s.begin([]string{"cluster", "nodes=3", c.level}, 1, traceOutput(t)); err != nil {
 				t.Fatal(err)
 			}
 			s.play([]string{"bulk", "k"}, nil)
