@@ -73,3 +73,6 @@ The bytes are a follower's `cascade_tree_received_bytes_total`, and the processo
 - An archive's fold lays the deadline over the base's value, as it lays members over a large collection.
 
 The effect was first called `Renew`. That word already meant a new generation, and the story command of that name broke an existing story.
+
+The engine logs only the last effect of a run of commands on one row. With the mark alone, `SET` and `EXPIRE` in one transaction would have logged the deadline and lost the value.
+No test showed that: it was found by reading each place that makes or drops a put. The mark now survives only if every effect of the run has it.

@@ -62,6 +62,7 @@ func RowIn(reply []byte) shard.Row {
 func (e *evaluation) Apply(effect shard.Effect) {
 	if n := len(e.effects); n > e.final && e.supersedes(&effect, &e.effects[n-1]) {
 		e.size += len(effect.Value) - len(e.effects[n-1].Value)
+		effect.KeepsValue = effect.KeepsValue && e.effects[n-1].KeepsValue // The entry must have a value that the run has changed.
 		e.effects[n-1] = effect
 		return
 	}
