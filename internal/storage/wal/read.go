@@ -74,6 +74,7 @@ func (l *Log) locate(id shard.ID, from, to shard.Position, maxBytes int) (all, o
 		arena = arena[p.size:]
 		switch {
 		case open && copy(all[i].bytes, l.prepared.Load().bytesOf(id, all[i].slot)) > 0:
+		case copy(all[i].bytes, l.preloaded.slice(p)) > 0:
 		case p.end() <= l.synced && open:
 			onDisk = append(onDisk, all[i])
 		case copy(all[i].bytes, l.pending.slice(p)) > 0:
