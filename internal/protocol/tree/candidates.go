@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,42 +12,33 @@ import (
 
 // candidate is what one copy knows of a possible parent.
 type candidate struct {
-	peer      *peer.Peer
-	member    bool       // The config lists its node.
-	outside   bool       // A member, and neither a shortcut nor above this follower in its region.
-	far       bool       // In another region.
+	possibleParent
 	offer     wire.Offer // Its Proven is on our clock.
 	offeredAt shard.Instant
 	probedAt  shard.Instant
 	refused   bool // It has declined this copy, and made no good offer since.
 }
 
-// listCandidates orders the possible parents: those above this follower in its
-// region, then the sync set (T3), and for a new copy its donor.
+// listCandidates takes the node's list of possible parents, and for a new copy also its donor.
 func (b *Branch) listCandidates() {
-	c, layout, self := b.copy, b.host.Layout, b.host.Self.Node
-	old := b.candidates
-	b.candidates = nil
-	b.rank = slices.Index(layout.Neighbours(c.ID, self), self)
+	c := b.copy
+	members := shard.Nodes(c.Config().Members)
+	if len(members) == 0 {
+		members = b.host.Layout.Homes[c.ID].Members
+	}
+	list, old := b.node.parentsOf(c.ID, members), b.candidates
+	b.candidates, b.rank = nil, list.rank
 	if !c.IsMember() && b.rank >= 0 {
-		members := shard.Nodes(c.Config().Members)
-		if len(members) == 0 {
-			members = layout.Homes[c.ID].Members
+		all := slices.Clip(list.parents)
+		for _, donor := range b.listDonor(members) {
+			all = append(all, b.node.parentAt(donor, members, false))
 		}
-		inside := append(layout.Shortcuts(c.ID, members, self), layout.Parents(c.ID, self)...)
-		sources := layout.Sources(members, self)
-		for i, node := range slices.Concat(inside, sources, b.listDonor(members)) {
-			if findCandidate(b.candidates, node) != nil {
-				continue
+		for _, p := range all {
+			if findCandidate(b.candidates, p.peer.ID) == nil {
+				cand := cmp.Or(findCandidate(old, p.peer.ID), &candidate{})
+				cand.possibleParent = p
+				b.candidates = append(b.candidates, cand)
 			}
-			cand := findCandidate(old, node)
-			if cand == nil {
-				cand = &candidate{peer: b.host.Peers.Get(node)}
-			}
-			cand.member = slices.Contains(members, node)
-			cand.outside = i >= len(inside) && i < len(inside)+len(sources)
-			cand.far = layout.RegionOf(node) != layout.RegionOf(self)
-			b.candidates = append(b.candidates, cand)
 		}
 	}
 	if s := b.standby.source; s != nil && !slices.Contains(b.candidates, s) {
