@@ -229,6 +229,9 @@ func (r *Router) end(c *call) *Result {
 	if r.calls.remove(c) {
 		r.count(c, -1)
 	}
+	if c.kept.backlog != nil {
+		r.leaveBacklog(c, r.now())
+	}
 	if r.ended == nil {
 		r.ended = spareEndings.Get().(*[]ending)
 	}

@@ -46,6 +46,7 @@ type group struct {
 	spurned    []*peer // Those that failed a review in this round.
 	tour       tour
 	drought    drought
+	backlog    backlog
 }
 
 func (g *group) longestPass() int {
@@ -188,6 +189,13 @@ func (r *Router) startRead(c *call, now shard.Instant) {
 // hedge adds an attempt to a read that is slow, refused or rested. Only the group's
 // reader may be asked without a charge to the budget.
 func (r *Router) hedge(c *call, now shard.Instant) {
+	if c.kept.waits() {
+		r.schedule(c, c.deadline, now)
+		return
+	}
+	if c.kept.backlog != nil && c.waiting() == 0 {
+		r.leaveBacklog(c, now)
+	}
 	if until := c.leftAloneUntil(); now < until {
 		r.schedule(c, until, now)
 		return
@@ -205,6 +213,10 @@ func (r *Router) hedge(c *call, now shard.Instant) {
 	} else if !c.tried(p) {
 		if !r.mayRetry(c, now) {
 			c.passing = false
+			return
+		}
+		if c.isLateRead(now) && c.kept.backlog == nil && !c.passing { // The others wait for what a passing read finds.
+			r.keepBack(c, now)
 			return
 		}
 	} else if p = r.affordable(c, r.nextInPass(c, now), now); p == nil {
@@ -372,6 +384,9 @@ func (r *Router) readServed(c *call, p *peer, now shard.Instant) {
 	g := r.groupOf(c.shard)
 	if g.drought.since != 0 {
 		r.endDrought(g, p, now)
+	}
+	if c.kept.leftAt != 0 {
+		r.lateReadServed(c, p, now)
 	}
 	if len(c.attempts) > 1 && c.attempts[0].peer == g.reader && p != g.reader && slices.Contains(g.order, p) {
 		g.reader.shunnedUntil = now.Add(shunFor)
