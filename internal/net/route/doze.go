@@ -62,6 +62,10 @@ func (r *Router) endDrought(g *group, p *peer, now shard.Instant) {
 			if !c.dozing || r.groupOf(c.shard) != g {
 				continue
 			}
+			if c.isLateRead(now) && c.kept.backlog == nil && c.open(p) == nil {
+				r.keepBack(c, now)
+				continue
+			}
 			due := now
 			if c.dozing = false; c.open(p) != nil {
 				due = now.Add(maxPause) // Its answer is likely on its way.

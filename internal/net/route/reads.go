@@ -382,15 +382,15 @@ func (r *Router) readRefused(c *call, p *peer, response *wire.Response, now shar
 // readServed moves the group to p if p served what the reader was asked first.
 func (r *Router) readServed(c *call, p *peer, now shard.Instant) {
 	g := r.groupOf(c.shard)
-	if g.drought.since != 0 {
-		r.endDrought(g, p, now)
-	}
 	if c.kept.leftAt != 0 {
 		r.lateReadServed(c, p, now)
 	}
 	if len(c.attempts) > 1 && c.attempts[0].peer == g.reader && p != g.reader && slices.Contains(g.order, p) {
 		g.reader.shunnedUntil = now.Add(shunFor)
 		g.reader = p
+	}
+	if g.drought.since != 0 {
+		r.endDrought(g, p, now)
 	}
 }
 
