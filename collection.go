@@ -46,24 +46,6 @@ type Found[T any] struct {
 // Reply is the strings and numbers of a Redis command's reply, in order and as text. A missing value is nil.
 type Reply [][]byte
 
-func parseReply(text []byte) (reply Reply) {
-	for len(text) > 0 {
-		line, rest, _ := bytes.Cut(text[1:], []byte("\r\n"))
-		switch n, _ := strconv.Atoi(string(line)); {
-		case text[0] == '*':
-			reply = slices.Grow(reply, min(max(n, 0), len(rest)))
-		case text[0] != '$':
-			reply = append(reply, line)
-		case n < 0 || n+2 > len(rest):
-			reply = append(reply, nil)
-		default:
-			reply, rest = append(reply, rest[:n:n]), rest[n+2:]
-		}
-		text = rest
-	}
-	return reply
-}
-
 // Bytes returns the first value, or nil.
 func (r Reply) Bytes() []byte {
 	if len(r) == 0 {
@@ -133,9 +115,7 @@ func (w words) op(opts []WriteOption) Op {
 	if bad != nil {
 		return Op{bad: bad}
 	}
-	op := newOp(call.Op(shard.RESP2), opts)
-	op.runs = call.Command
-	return op
+	return newOp(call.Op(shard.RESP2), opts)
 }
 
 // CommandOp runs any of Redis's commands on keys that Cascade has, given with its name first. Its
@@ -172,7 +152,7 @@ func query[T any](ctx context.Context, s *Session, w words, opts []ReadOption, c
 	if bytes.HasPrefix(row.Value, []byte("-")) {
 		return found, &Error{Refusal: *wire.RefusalIn(row.Value), Shard: r.Shard, Node: r.Node}
 	}
-	found.Value = convert(parseReply(row.Value))
+	found.Value = convert(command.Texts(row.Value))
 	return found, nil
 }
 

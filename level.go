@@ -40,7 +40,7 @@ func (c *Client) require(ctx context.Context, cmd *command.Command) error {
 // newestOf returns the command that needs the highest level among those that ops run, or nil.
 func newestOf(ops []Op) (newest *command.Command) {
 	for i := range ops {
-		if cmd := ops[i].runs; cmd != nil && (newest == nil || cmd.Level > newest.Level) {
+		if cmd := command.Of(&ops[i].op); cmd != nil && (newest == nil || cmd.Level > newest.Level) {
 			newest = cmd
 		}
 	}

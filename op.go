@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -99,10 +98,9 @@ var emptyName = shard.NameRequest(nil)
 
 // Op is one step of a Batch.
 type Op struct {
-	op   shard.Op
-	id   setting[shard.RequestID]
-	runs *command.Command // Nil unless it is a CommandOp.
-	bad  *wire.Refusal    // Why it is invalid, or nil.
+	op  shard.Op
+	id  setting[shard.RequestID]
+	bad *wire.Refusal // Why it is invalid, or nil.
 }
 
 // noVersion is a version that no key has, present or absent.

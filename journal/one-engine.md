@@ -29,7 +29,7 @@ A command on a collection was one function, which ran where the data is. A comma
 | Option | Why not |
 |---|---|
 | Log every old value (not built) | An outcome holds 1.5 MiB, and a transaction may read 4 MiB. `GETEX` of a session of 200 KB would send it to 62 copies. At level 4, members keep replies for three minutes, which has [stopped other shards' writes](bugs/contended-getset-spends-the-receipts.md). |
-| Always fetch first (not built) | It is 25 lines shorter, but a pipeline of `GETSET`s would take a round trip for each. |
+| Always fetch first (not built) | It would be about 40 lines shorter, but a pipeline of `GETSET`s would take a round trip for each. |
 | Let the primary refuse large values, and fetch only then (not built) | Every large value would cost two round trips to the primary, where it had cost one. |
 | At level 4, let each lost attempt earn 256 logged bytes, as before | It made 665 `GETSET`s of 200 bytes a second, against 218 now. But turns had kept the losses few. Without them the logged bytes grow with the number of writers, and nothing bounds that memory. |
 | Read the values again after a loss | They are logged next anyway. Leaving the read out took 10 KB values from 622 to 775 a second. |
@@ -54,7 +54,7 @@ With regions 1 ms apart and 48 connections, `GETSET` of 10 KB made 95, 118 and 1
 
 ## Wrong guesses
 
-- **That moving the planners would cost nothing.** A pipelined `SET` took 0.77 µs in the Redis server, where it had taken 0.65, since its op and its plan were copied through two more calls. It now skips the parser of options, and its key is hashed once less.
+- **That moving the planners would cost nothing.** At best a pipelined `SET` took 0.77 µs in the Redis server, where it had taken 0.65, since its op and its plan were copied through two more calls. It now skips the parser of options, and its key is hashed once less.
 - **That a run of `APPEND`s could log each value.** Five on a value of 1 MB would pass an entry's limit. So one caller's commands on a string log only the last, as those on a small collection do.
 
 These are the medians of 15 alternating runs on one shared core, before and after the change, in two series. The router was a stub.

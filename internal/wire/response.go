@@ -213,12 +213,7 @@ func Explain(o shard.Outcome) *Refusal {
 	}
 }
 
-// AppendReply appends the refusal as an error of RESP.
-func (r *Refusal) AppendReply(dst []byte) []byte {
-	return append(append(append(dst, '-'), r.Error()...), '\r', '\n')
-}
-
-// RefusalIn is the reverse of AppendReply.
+// RefusalIn returns the refusal that an error of RESP states.
 func RefusalIn(reply []byte) *Refusal {
 	word, reason, _ := strings.Cut(strings.Trim(string(reply), "-\r\n"), " ")
 	if code := slices.Index(words[:], word); code > 0 {

@@ -98,10 +98,10 @@ func (m *Meter) sampleRead(req *wire.Request, samples int, arrival, now shard.In
 	}
 }
 
-// Reread notes reads of a key in a transaction that no copy has counted.
-func (m *Meter) Reread(key shard.Key, reads uint64) {
-	m.shards[key.Shard].reads.Add(reads)
-	m.hot.add(wire.HotKey{Shard: key.Shard, Key: key.Key, Reads: reads})
+// Reread notes a read of a key in a transaction that no copy has counted.
+func (m *Meter) Reread(key shard.Key) {
+	m.shards[key.Shard].reads.Add(1)
+	m.hot.add(wire.HotKey{Shard: key.Shard, Key: key.Key, Reads: 1})
 }
 
 // KeysOf returns how many writes a request counts as. It is one for each key that it

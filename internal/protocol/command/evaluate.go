@@ -19,21 +19,6 @@ type Log interface {
 	DeletedFrom(key []byte, from shard.Position) bool
 }
 
-// Lookup is a Log that has rows, but no elements and no past.
-type Lookup func(key []byte) shard.Row
-
-// Row implements Log.
-func (l Lookup) Row(key []byte) shard.Row { return l(key) }
-
-// DeletedFrom implements Log.
-func (Lookup) DeletedFrom([]byte, shard.Position) bool { return false }
-
-// Element implements Log.
-func (Lookup) Element(_, _ []byte) ([]byte, bool) { return nil, false }
-
-// Walk implements Log.
-func (Lookup) Walk([]byte, shard.Walk, func(_, _ []byte) bool) {}
-
 // maxEffectBytes bounds an entry. Changing an expiry logs the value again, so
 // effects can be larger than the ops that caused them.
 const maxEffectBytes = shard.MaxBatchBytes + shard.MaxBatchKeys*len("-9223372036854775808")
@@ -64,13 +49,6 @@ type evaluation struct {
 // build no index.
 const maxUnindexed = 16
 
-// Evaluate returns the effects and the outcome of ops, as the entry at position.
-// A write that fails has no effects. Only ops that need a key's row look it up,
-// and to them a key that is due is absent.
-func Evaluate(ops []shard.Op, lookup Lookup, position shard.Position, now shard.WallTime) ([]shard.Effect, shard.Outcome) {
-	return new(Scratch).Evaluate(ops, lookup, position, walltime.Exactly(now))
-}
-
 // Scratch is memory for evaluating short writes.
 type Scratch struct {
 	effects    [8]shard.Effect
@@ -84,7 +62,8 @@ type Scratch struct {
 	Due []shard.Row
 }
 
-// Evaluate is the package's Evaluate, with results that last until its next call.
+// Evaluate returns the effects and the outcome of ops, as the entry at position. They last until its next call.
+// A write that fails has no effects. Only ops that need a key's row look it up, and to them a key that is due is absent.
 func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now walltime.Span) ([]shard.Effect, shard.Outcome) {
 	e := &s.evaluation
 	*e = evaluation{log: log, position: position, now: now, effects: slices.Grow(s.effects[:0], len(ops)), runner: &s.runner}

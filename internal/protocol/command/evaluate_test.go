@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -220,4 +221,16 @@ func TestAWriteLooksUpABoundedSizeOfValues(t *testing.T) {
 	if outcome.Failure != shard.EffectsTooLarge || megabytes > 100 {
 		t.Fatalf("got failure %d after reading %d MB", outcome.Failure, megabytes)
 	}
+}
+
+// Lookup is a Log that has rows, but no elements and no past.
+type Lookup func(key []byte) shard.Row
+
+func (l Lookup) Row(key []byte) shard.Row                      { return l(key) }
+func (Lookup) DeletedFrom([]byte, shard.Position) bool         { return false }
+func (Lookup) Element(_, _ []byte) ([]byte, bool)              { return nil, false }
+func (Lookup) Walk([]byte, shard.Walk, func(_, _ []byte) bool) {}
+
+func Evaluate(ops []shard.Op, lookup Lookup, position shard.Position, now shard.WallTime) ([]shard.Effect, shard.Outcome) {
+	return new(Scratch).Evaluate(ops, lookup, position, walltime.Exactly(now))
 }

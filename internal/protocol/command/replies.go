@@ -31,7 +31,9 @@ func (e *evaluation) failAlone(op *shard.Op, failure shard.Failure) (int64, shar
 	if op.Kind != shard.OpTryIncrement {
 		return 0, failure
 	}
-	e.reply = wire.Explain(shard.Outcome{Failure: failure}).AppendReply(nil)
+	var o Writer
+	o.Failure(wire.Explain(shard.Outcome{Failure: failure}).Error())
+	e.reply = o.Buf
 	return 0, shard.NoFailure
 }
 

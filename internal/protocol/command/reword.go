@@ -2,7 +2,9 @@ package command
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -14,7 +16,7 @@ func Reword(command shard.Command, first []byte) []byte {
 	}
 	words, furtherKeys, dialect, _ := command.Unpack(nil)
 	name, counted := string(words[furtherKeys]), len(words) > furtherKeys+1
-	o, texts := reply{Writer{Dialect: dialect}}, textsIn(first)
+	o, texts := reply{Writer{Dialect: dialect}}, Texts(first)
 	switch {
 	case name == "zpopmin" || name == "zpopmax":
 		o.scoredTexts(texts, counted && dialect == shard.RESP3)
@@ -28,7 +30,7 @@ func Reword(command shard.Command, first []byte) []byte {
 		o.Buf = append([]byte{'~'}, first[1:]...)
 	case name == "spop" && counted:
 		o.Buf = append([]byte{'*'}, first[1:]...)
-	case len(texts) == 0 && first[0] != '+':
+	case len(texts) == 0 || texts[0] == nil:
 		o.Null('$')
 	case name == "zadd" || name == "zincrby":
 		o.scoreText(texts[0])
@@ -38,16 +40,21 @@ func Reword(command shard.Command, first []byte) []byte {
 	return o.Buf
 }
 
-// textsIn returns the strings and scores of a reply, in order.
-func textsIn(rest []byte) (texts [][]byte) {
-	for len(rest) > 0 {
-		var line []byte
-		line, rest, _ = bytes.Cut(rest, []byte("\r\n"))
-		if n, _ := strconv.Atoi(string(line[1:])); line[0] == '$' && n >= 0 {
-			texts, rest = append(texts, rest[:n]), rest[n+len("\r\n"):]
-		} else if line[0] == ',' {
-			texts = append(texts, line[1:])
+// Texts returns the strings and numbers of a reply, in order. A missing string is nil in RESP2, and left out in RESP3.
+func Texts(reply []byte) (texts [][]byte) {
+	for len(reply) > 0 {
+		line, rest, _ := bytes.Cut(reply[1:], []byte("\r\n"))
+		switch n, _ := strconv.Atoi(string(line)); {
+		case strings.IndexByte("*~%_", reply[0]) >= 0:
+			texts = slices.Grow(texts, min(max(n, 0), len(rest)))
+		case reply[0] != '$':
+			texts = append(texts, line)
+		case n < 0 || n+2 > len(rest):
+			texts = append(texts, nil)
+		default:
+			texts, rest = append(texts, rest[:n:n]), rest[n+2:]
 		}
+		reply = rest
 	}
 	return texts
 }

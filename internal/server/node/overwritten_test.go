@@ -14,9 +14,15 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
+
+type emptyLog struct{ command.Log }
+
+func (emptyLog) Row([]byte) shard.Row               { return shard.Row{} }
+func (emptyLog) Element(_, _ []byte) ([]byte, bool) { return nil, false }
 
 func TestAConflictingCopyIsSavedWholeOrStays(t *testing.T) {
 	check := func(err error) {
@@ -34,11 +40,11 @@ func TestAConflictingCopyIsSavedWholeOrStays(t *testing.T) {
 	var last shard.Point
 	var entries []shard.Entry
 	for i := range 3 {
-		effects, _ := command.Evaluate([]shard.Op{
+		effects, _ := new(command.Scratch).Evaluate([]shard.Op{
 			{Kind: shard.OpPut, Key: fmt.Append(nil, i), Value: []byte("v")},
 			command.AddOp(fmt.Append(nil, "small", i), shard.TypeSortedSet, []command.Member{{Name: []byte("s"), Score: 1.5}}),
 			command.AddOp(fmt.Append(nil, "large", i), shard.TypeHash, []command.Member{{Name: []byte("l"), Value: make([]byte, 2000)}}),
-		}, func([]byte) shard.Row { return shard.Row{} }, last.Position+1, 0)
+		}, emptyLog{}, last.Position+1, walltime.Span{})
 		e := shard.Draft{Epoch: 1, Effects: effects}.After(last)
 		last, entries = e.Point, append(entries, e)
 	}

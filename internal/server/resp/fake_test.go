@@ -13,6 +13,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/protocol/command"
+	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -139,6 +140,15 @@ func (f *fakeCluster) commit(req *wire.Request) (all wire.Response) {
 	return all
 }
 
+// fakeLog has no large collections, and no past.
+type fakeLog struct {
+	command.Elements
+	rows map[string]shard.Row
+}
+
+func (l fakeLog) Row(key []byte) shard.Row              { return l.rows[string(key)] }
+func (fakeLog) DeletedFrom([]byte, shard.Position) bool { return false }
+
 func (f *fakeCluster) commitOne(req *wire.Request) wire.Response {
 	if receipt, repeated := f.receipts[req.Write.ID]; repeated {
 		return wire.Response{Position: receipt.Position, Outcome: command.Repeated(req.Write.Ops, receipt.Outcome)}
@@ -155,8 +165,7 @@ func (f *fakeCluster) commitOne(req *wire.Request) wire.Response {
 		}
 		return wire.Response{Position: last.Position, Outcome: shard.AnswerWith(found).Pack()}
 	}
-	lookup := func(key []byte) shard.Row { return f.rows[string(key)] }
-	effects, outcome := command.Evaluate(req.Write.Ops, lookup, last.Position+1, clock.Wall())
+	effects, outcome := new(command.Scratch).Evaluate(req.Write.Ops, fakeLog{rows: f.rows}, last.Position+1, walltime.Exactly(clock.Wall()))
 	if outcome.Failure != shard.NoFailure && !req.Write.Repeat {
 		return wire.Response{Position: last.Position, Outcome: outcome.Pack()}
 	}

@@ -40,15 +40,11 @@ var tagSeed = maphash.MakeSeed()
 
 // appendTags adds what a job may change.
 func appendTags(tags []tagHash, j *job) []tagHash {
-	steps := []step{j.step}
-	if j.kind == atomicSteps {
-		steps = j.transaction.steps
-	}
-	for i := range steps {
-		for _, op := range steps[i].keyByKey() {
-			if tag := shard.Tag(op.Key); tag != nil && op.Kind != shard.OpDeleteTag {
-				op.Key = tag
-			}
+	for _, op := range j.step.keyByKey() {
+		if tag := shard.Tag(op.Key); tag != nil && op.Kind != shard.OpDeleteTag {
+			op.Key = tag
+		}
+		if op.Kind != shard.OpRead {
 			tags = append(tags, tagHash(maphash.Bytes(tagSeed, op.Key)))
 		}
 	}

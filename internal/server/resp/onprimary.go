@@ -48,9 +48,7 @@ func (t *transaction) deal(whole *result, ops []shard.Op, spared fetched) {
 	for i := range t.steps {
 		s, r := &t.steps[i], &t.results[i]
 		if s.queries != nil {
-			var reply output
-			replyCommand(&reply, new(all.ofOps(at, 1)))
-			r.rows, at = []shard.Row{{Value: reply.Buf}}, at+1
+			s.reply, *r, at = replyCommand, all.ofOps(at, 1), at+1
 			continue
 		}
 		*r = all.ofOps(at+len(s.keys), len(s.ops))
@@ -68,36 +66,26 @@ func (t *transaction) deal(whole *result, ops []shard.Op, spared fetched) {
 func (t *transaction) job(b *backend) *job {
 	t.results = make([]result, len(t.steps))
 	j := &job{kind: atomicSteps, shard: t.shard, transaction: t, step: step{reply: t.reply}}
+	t.findFetches()
 	if !t.changes() {
 		return j
 	}
-	if t.valueKeys = t.fetchableKeys(); t.valueKeys != nil {
+	if t.fetches != nil {
 		t.credit = &b.credits[t.shard]
 	}
-	fetches := t.credit != nil && (!t.credit.positive() || b.level() < shard.Level5)
-	if fetches || len(t.watches)+len(t.lostMarks) > 0 {
-		return j
-	}
-	ops := t.primaryOps()
-	if (&step{ops: ops}).check(t.shard, b.shards) == nil {
-		j.kind, j.step.ops = plainWrite, ops
+	j.step.ops = t.primaryOps()
+	fetchesFirst := t.credit != nil && (!t.credit.positive() || b.level() < shard.Level5)
+	if !fetchesFirst && len(t.watches)+len(t.lostMarks) == 0 && j.step.check(t.shard, b.shards) == nil {
+		j.kind = plainWrite
 		j.step.reply = func(o *output, r *result) {
 			if r.numbers != nil { // Otherwise it has run by itself after all.
-				t.deal(r, ops, nil)
+				t.deal(r, j.step.ops, nil)
 				t.countReads(b.meter, nil)
 			}
 			t.reply(o, r)
 		}
 	}
 	return j
-}
-
-// fetchableKeys returns the keys whose values the steps show. It returns none if only the primary can tell those.
-func (t *transaction) fetchableKeys() [][]byte {
-	if slices.ContainsFunc(t.steps, func(s step) bool { return s.runsCommand() }) {
-		return nil
-	}
-	return t.keysOf(func(s *step) bool { return !s.skipsValues })
 }
 
 // runOnPrimary fills in the results of a transaction that writes, or returns why it cannot.
@@ -110,15 +98,15 @@ func (t *transaction) runOnPrimary(ctx context.Context, l *lane) *wire.Refusal {
 	mayLog := func(lost bool) bool { return !tooLargeToLog && l.mayLog(bytes, lost) }
 	for {
 		var spared fetched
-		if t.valueKeys != nil && (!lost || !mayLog(true)) {
+		if t.fetches != nil && (!lost || !mayLog(true)) {
 			// The rows may be old, since the write checks them. After a failed check, the session holds the position that was missed.
-			tries.begin(ctx, t.valueKeys)
-			before := l.get(ctx, t.valueKeys)
+			tries.begin(ctx, t.fetches)
+			before := l.get(ctx, t.fetches)
 			if before.refusal != nil {
 				return before.refusal
 			}
 			if bytes = valueBytes(before.rows); !mayLog(false) {
-				spared = fetchedOf(t.valueKeys, before.rows)
+				spared = fetchedOf(t.fetches, before.rows)
 			}
 		}
 		if lost && competing.Err() != nil {
@@ -131,7 +119,7 @@ func (t *transaction) runOnPrimary(ctx context.Context, l *lane) *wire.Refusal {
 			}
 		case r.failure == shard.ConditionFailed:
 			lost = true
-		case r.failure == shard.EffectsTooLarge && t.valueKeys != nil && spared == nil && !tooLargeToLog:
+		case r.failure == shard.EffectsTooLarge && t.fetches != nil && spared == nil && !tooLargeToLog:
 			tooLargeToLog = true
 		default:
 			return r.refusal
@@ -152,7 +140,7 @@ func (t *transaction) attempt(ctx context.Context, l *lane, spared fetched) resu
 	r := l.write(ctx, shard.Write{Ops: ops})[0]
 	if r.refusal == nil {
 		t.deal(&r, ops[len(ops)-len(own):], spared)
-		t.countReads(l.meter, t.valueKeys)
+		t.countReads(l.meter, t.fetches)
 	}
 	return r
 }

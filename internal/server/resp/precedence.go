@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // A transaction must read between two writes of a key, so one client that writes it without a pause can win
@@ -55,15 +57,9 @@ func (p *precedence) against(jobs []*job) <-chan struct{} {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, j := range jobs {
-		steps := []step{j.step}
-		if j.kind == atomicSteps {
-			steps = j.transaction.steps
-		}
-		for _, s := range steps {
-			for i := range s.ops {
-				if end := p.ends[string(s.ops[i].Key)]; end != nil {
-					return end
-				}
+		for _, op := range j.step.ops {
+			if end := p.ends[string(op.Key)]; end != nil && op.Kind != shard.OpRead {
+				return end
 			}
 		}
 	}

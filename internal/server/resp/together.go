@@ -67,12 +67,13 @@ func (l *lane) runTogether(jobs []*job) bool {
 		t.steps[i] = j.step
 	}
 	var spared fetched
-	if t.valueKeys = t.fetchableKeys(); t.valueKeys != nil {
-		before := l.get(ctx, t.valueKeys)
+	t.findFetches()
+	if t.fetches != nil {
+		before := l.get(ctx, t.fetches)
 		if before.refusal != nil {
 			return false
 		}
-		spared = fetchedOf(t.valueKeys, before.rows)
+		spared = fetchedOf(t.fetches, before.rows)
 	}
 	r := t.attempt(ctx, l, spared)
 	if r.refusal != nil && !r.unsettled() {

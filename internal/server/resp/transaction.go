@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -23,9 +24,9 @@ type transaction struct {
 	lostMarks []shard.Mark
 	broken    bool // A watched key changed, and nothing was done.
 
-	// These are nil unless it writes, and shows values that it could fetch first. See oldvalues.go.
-	valueKeys [][]byte
-	credit    *valueCredit
+	// fetches has, once each, the keys whose rows it may ask a copy for. If it writes, see oldvalues.go.
+	fetches [][]byte
+	credit  *valueCredit // Nil unless it writes and has such keys.
 
 	doomed   *wire.Refusal // The first error since MULTI.
 	size     int           // Bytes queued.
@@ -40,41 +41,38 @@ func timeToCompete(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithDeadline(ctx, deadline.Add(-min(lastAttemptTime, time.Until(deadline)/2)))
 }
 
-// keysOf returns, once each, the keys whose rows some of the steps read.
-func (t *transaction) keysOf(some func(*step) bool) (keys [][]byte) {
-	seen := map[string]bool{}
-	for i := range t.steps {
-		s := &t.steps[i]
+// findFetches fills in fetches. A transaction that writes needs only the values, and none if a command may change them.
+func (t *transaction) findFetches() {
+	writes, seen := t.changes(), map[string]bool{}
+	if writes && slices.ContainsFunc(t.steps, func(s step) bool { return s.runsCommand() }) {
+		return
+	}
+	for _, s := range t.steps {
+		if s.queries != nil || writes && s.skipsValues {
+			continue
+		}
 		for _, key := range s.keys {
-			if s.queries == nil && some(s) && !seen[string(key)] {
-				seen[string(key)], keys = true, append(keys, key)
+			if !seen[string(key)] {
+				seen[string(key)], t.fetches = true, append(t.fetches, key)
 			}
 		}
 	}
-	return keys
 }
 
-func (t *transaction) keys() [][]byte { return t.keysOf(func(*step) bool { return true }) }
-
-// countReads tells the meter of the steps' reads of rows, less one for each key that a copy has read and counted.
+// countReads tells the meter of the steps' reads of rows, but for the first of each key that a copy has counted.
 func (t *transaction) countReads(m *meter.Meter, counted [][]byte) {
 	if !m.Watched() {
 		return
 	}
-	reads := map[string]uint64{}
 	for _, s := range t.steps {
 		for _, key := range s.keys {
-			if s.queries == nil {
-				reads[string(key)]++
+			switch {
+			case s.queries != nil:
+			case len(counted) > 0 && bytes.Equal(key, counted[0]): // They are in the order of their first reads.
+				counted = counted[1:]
+			default:
+				m.Reread(shard.Key{Shard: t.shard, Key: key})
 			}
-		}
-	}
-	for _, key := range counted {
-		reads[string(key)]--
-	}
-	for key, n := range reads {
-		if n > 0 {
-			m.Reread(shard.Key{Shard: t.shard, Key: []byte(key)}, n)
 		}
 	}
 }
@@ -96,65 +94,53 @@ func (t *transaction) run(ctx context.Context, l *lane) *wire.Refusal {
 }
 
 func (t *transaction) runReads(ctx context.Context, l *lane) *wire.Refusal {
-	keys := t.keys()
-	req := wire.Request{Verb: wire.Get, Shard: t.shard, Keys: slices.Clone(keys), MaxAge: l.view.plainAge()}
-	for _, watch := range t.watches {
-		req.Keys, req.MaxAge = append(req.Keys, watch.Key), 0
-	}
-	var r result
-	if t.addQueries(&req); len(req.Keys) > 0 {
-		if bad := req.Check(l.shards); bad != nil {
-			return bad
-		}
-		r = l.read(ctx, &req, l.view, false)
-	}
+	r := t.read(ctx, l, t.watches)
 	unread := tooLarge(r.refusal) && len(t.watches) > 0 // The watched values need not come with it.
 	if unread {
-		r, req.Keys, req.Queries = result{}, slices.Clone(keys), nil
-		if t.addQueries(&req); len(req.Keys) > 0 {
-			r = l.read(ctx, &req, l.view, false)
-		}
+		r = t.read(ctx, l, nil)
 	}
 	if r.refusal != nil {
 		return r.refusal
 	}
-	t.dealRows(fetchedOf(keys, r.rows))
-	t.dealQueries(r.rows)
-	t.countReads(l.meter, keys)
+	rows, rest := fetchedOf(t.fetches, r.rows), r.rows[len(t.fetches):]
+	for i, s := range t.steps {
+		own := &t.results[i]
+		own.shard = t.shard
+		if s.queries != nil {
+			own.rows, rest = rest[:len(s.keys)], rest[len(s.keys):]
+			continue
+		}
+		for _, key := range s.keys {
+			own.rows = append(own.rows, rows[string(key)])
+		}
+	}
+	t.countReads(l.meter, t.fetches)
 	if unread {
 		return t.testWatches(ctx, l)
 	}
-	return t.judgeWatches(ctx, l, r.rows[len(keys):])
+	return t.judgeWatches(ctx, l, rest)
 }
 
-func (t *transaction) addQueries(req *wire.Request) {
+// read returns the rows of the fetches, then those of the queries, and then those of some watches.
+func (t *transaction) read(ctx context.Context, l *lane, watches []shard.Op) result {
+	req := wire.Request{Verb: wire.Get, Shard: t.shard, Keys: slices.Clone(t.fetches), MaxAge: l.view.plainAge()}
 	for i := range t.steps {
 		if s := &t.steps[i]; s.queries != nil {
-			s.addTo(req)
+			s.addTo(&req)
 		}
 	}
-}
-
-// dealRows gives the steps that are no queries their rows.
-func (t *transaction) dealRows(rows fetched) {
-	for i, s := range t.steps {
-		t.results[i] = result{shard: t.shard}
-		for _, key := range s.keys {
-			if s.queries == nil {
-				t.results[i].rows = append(t.results[i].rows, rows[string(key)])
-			}
-		}
+	for _, watch := range watches {
+		req.Keys = append(req.Keys, watch.Key)
 	}
-}
-
-// dealQueries takes rows that end with those of addQueries.
-func (t *transaction) dealQueries(rows []shard.Row) {
-	for i, s := range slices.Backward(t.steps) {
-		if s.queries != nil {
-			first := len(rows) - len(s.keys)
-			rows, t.results[i].rows = rows[:first], rows[first:]
-		}
+	if len(t.watches) > 0 {
+		req.MaxAge = 0
 	}
+	if len(req.Keys) == 0 {
+		return result{}
+	} else if bad := req.Check(l.shards); bad != nil {
+		return result{refusal: bad}
+	}
+	return l.read(ctx, &req, l.view, false)
 }
 
 func checkVersion(key []byte, version shard.Position) shard.Op {

@@ -17,7 +17,7 @@ import (
 
 // lonePrimary evaluates commands against a store and its unapplied entries, as a busy primary does.
 type lonePrimary struct {
-	command.Lookup
+	command.Log
 	applied appliedElements
 	scratch command.Scratch
 	overlay command.Overlay
