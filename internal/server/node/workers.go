@@ -43,9 +43,9 @@ func (w *workers) runLong(work replica.Work) {
 	case <-w.ctx.Done():
 		return
 	}
-	w.node.Threads.Busy(true)
+	w.node.Threads.Waiting(true) // Unlike Busy, this keeps the added processor for the next one, which may come within a millisecond.
 	work.Run()
-	w.node.Threads.Busy(false)
+	w.node.Threads.Waiting(false)
 	<-w.slots
 	w.finish(work)
 }
