@@ -132,3 +132,16 @@ func TestW6NoStepLooksUpMuchForAnyNumberOfLongWrites(t *testing.T) {
 		t.Errorf("%d were confirmed, and one step looked up %d bytes", confirmed, most)
 	}
 }
+
+func TestW6AWorkerSeesTheEntriesThatHaveYetToCommit(t *testing.T) {
+	s := beginColdStory(t)
+	s.reads.quickest = 0
+	s.play([]string{"delay", "primary", "b", "200ms"}, nil)
+	s.write(shard.OpPut, "k")
+	increment := func(key string) shard.Op { return shard.Op{Kind: shard.OpIncrement, Key: []byte(key), Number: 1} }
+	both := s.start(s.newWrite(0, increment("cold"), increment("k")))
+	s.advance(time.Second)
+	if got := both.result.Outcome.Unpack().Results; !slices.Equal(got, []int64{1, 8}) {
+		t.Errorf("the sums are %v", got)
+	}
+}

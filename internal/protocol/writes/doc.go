@@ -12,5 +12,5 @@
 //  5. Its effects are logged, unless it has none (take.go).
 //  6. It is answered once its entry has committed, or a round has proven its position (answers.go).
 //
-// A step of the node therefore never waits for the disk on a write's behalf, and never runs for as long as a user chooses.
+// So no step of the node waits for the disk to read a user's key, or evaluates for as long as a user chooses.
 package writes

@@ -94,7 +94,7 @@ func (t *Term) logTime() shard.LogTime {
 	return t.timeBase + shard.LogTime(t.host.Awake().Sub(t.timeBaseAt)/time.Millisecond)
 }
 
-// Row returns a key's row at the end of the log. It may wait for the disk, so it is not for users' keys.
+// Row returns a key's row at the end of the log. It may wait for the disk, so it is only for the lock of a restore, which a term reads once.
 func (t *Term) Row(key []byte) shard.Row {
 	applied := t.copy.Applied()
 	in := inputs{id: t.copy.ID, rows: t.host.State, overlay: &t.overlay, applied: applied, pending: t.copy.After(applied)}
