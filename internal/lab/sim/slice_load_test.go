@@ -86,7 +86,7 @@ func (s *slice) issuerOf(p *process) *credit.Issuer {
 
 func (f *forwarder) linkTo(p *process) *forwarderLink {
 	if f.links[p] == nil {
-		f.links[p] = &forwarderLink{from: f, to: p, waiting: map[wire.CallID]*write{}}
+		f.links[p] = &forwarderLink{from: f, to: p, waiting: map[wire.CallID]*write{}, account: credit.Account{OfServer: true}}
 		f.links[p].Window = credit.NewWindow(2*f.delay(f.node.Region, p.node.Region), true)
 	}
 	return f.links[p]

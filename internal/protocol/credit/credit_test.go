@@ -167,3 +167,26 @@ func TestAFloodedOrHangingShardSparesItsNeighbours(t *testing.T) {
 		}
 	}
 }
+
+func TestAForwarderKeepsItsLoadBesideACrowdThatFloodsDirectly(t *testing.T) {
+	const seconds, forwarded = 20, 500
+	m := newModel(1001)
+	forwarder := m.links[0]
+	forwarder.account.OfServer, forwarder.Window = true, NewWindow(forwarder.trip, true)
+	m.linkOf = func() *modelLink {
+		if m.random.IntN(3*capacity) < forwarded {
+			return forwarder
+		}
+		return m.links[1+m.random.IntN(1000)]
+	}
+	prompt := 0
+	m.ended = func(w *modelWrite, inTime bool) {
+		if inTime && w.link == forwarder {
+			prompt++
+		}
+	}
+	m.run(3*capacity, seconds)
+	if prompt < seconds*forwarded*3/4 {
+		t.Errorf("%d of about %d forwarded writes were in time", prompt, seconds*forwarded)
+	}
+}

@@ -46,8 +46,9 @@ type tally struct {
 
 type model struct {
 	perStep, perFrame, perWrite time.Duration
-	sync                        time.Duration           // From a write's step until it has committed.
-	unbounded                   bool                    // Senders ignore their credits.
+	sync                        time.Duration // From a write's step until it has committed.
+	unbounded                   bool          // Senders ignore their credits.
+	linkOf                      func() *modelLink
 	shardOf                     func() int              // Nil spreads the writes evenly.
 	hangs                       func(int) bool          // The shards whose writes are never answered. It may be nil.
 	ended                       func(*modelWrite, bool) // It may be nil.
@@ -72,10 +73,12 @@ func newModel(links int) *model {
 		now: shard.Instant(time.Second), random: rand.New(rand.NewPCG(1, 2)),
 		arriving: map[shard.Instant][]*modelWrite{}, answering: map[shard.Instant][]*modelWrite{}, seconds: map[int]*tally{},
 	}
+	m.linkOf = func() *modelLink { return m.links[m.random.IntN(links)] }
 	for i := range links {
 		trips := []time.Duration{2 * ms, 62 * ms, 70 * ms, 90 * ms, 216 * ms, 150 * ms}
 		l := &modelLink{model: m, trip: trips[i%len(trips)], waiting: map[wire.CallID]*modelWrite{}, open: map[int]int{}}
-		l.Window = NewWindow(l.trip, links <= 100)
+		l.account.OfServer = links <= 100
+		l.Window = NewWindow(l.trip, l.account.OfServer)
 		m.links = append(m.links, l)
 	}
 	return m
@@ -109,7 +112,7 @@ func (m *model) run(perSecond, seconds int) (from, to int) {
 	from = m.second()
 	for ; m.second() < from+seconds; m.now = m.now.Add(ms) {
 		for m.owed += float64(perSecond) / 1000; m.owed >= 1; m.owed-- {
-			m.offer(m.links[m.random.IntN(len(m.links))], 0)
+			m.offer(m.linkOf(), 0)
 		}
 		m.step()
 		m.answer()

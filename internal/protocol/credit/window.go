@@ -142,7 +142,7 @@ func (w *Window) spend(now shard.Instant) Ticket {
 	}
 	w.sent++
 	w.sentAt = now
-	return Ticket{number: w.sent, leftAt: now, needed: float64(2*w.inFlight()) >= w.earned}
+	return Ticket{number: w.sent, leftAt: now, needed: float64(2*w.inFlight()) > w.earned+1}
 }
 
 // Confirmed takes the primary's confirmation of a write. Only a standing queue or a flood makes the window smaller,
