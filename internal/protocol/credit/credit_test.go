@@ -190,3 +190,19 @@ func TestAForwarderKeepsItsLoadBesideACrowdThatFloodsDirectly(t *testing.T) {
 		t.Errorf("%d of about %d forwarded writes were in time", prompt, seconds*forwarded)
 	}
 }
+
+func TestABacklogThatComesInSlowlyIsNoFlood(t *testing.T) {
+	m := newModel(6)
+	m.run(capacity/2, 5)
+	from := m.second()
+	for range 4 {
+		for i := range capacity {
+			m.offer(m.links[i%len(m.links)], 2*time.Second)
+		}
+		m.run(capacity*9/10, 1)
+	}
+	m.run(0, 10)
+	if got := m.sum(from-2, m.second()); got.confirmed != got.offered {
+		t.Errorf("got %+v", got)
+	}
+}

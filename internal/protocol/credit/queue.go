@@ -85,6 +85,7 @@ func (q *Queue) Add(w Write, now shard.Instant) Ticket {
 	switch own := (waiter{id: w.ID, since: now, deadline: w.Deadline}); kind {
 	case late:
 		heap.Push(&q.late, own)
+		q.level++ // A backlog that comes in slowly is no growing load.
 	case ofQuietShard:
 		q.quiet = append(q.quiet, own)
 	case ofBusyShard:
@@ -115,16 +116,15 @@ func (q *Queue) flooded(now shard.Instant) bool {
 // Serve sends the writes that have credit, and refuses those that cannot be in time.
 // It must follow each batch of calls to Add, and of answers.
 func (q *Queue) Serve(s Sender, now shard.Instant) {
-	q.quiet, q.busy = q.dropOld(q.quiet, s, now), q.dropOld(q.busy, s, now)
+	if q.stalled(now) || q.Refusing(now) {
+		q.takeOld(now, func(w waiter) { heap.Push(&q.late, w) })
+	}
 	for len(q.late) > 0 && q.lacksTime(q.late[0], now) {
 		s.Refuse(heap.Pop(&q.late).(waiter).id, NoTime)
 		q.level--
 	}
-	for {
-		next, ok := q.next(now)
+	for next, ok := q.next(now); ok; next, ok = q.next(now) {
 		switch {
-		case !ok:
-			return
 		case !s.Waits(next.id):
 		case next.since < now && q.lacksTime(next, now):
 			s.Refuse(next.id, NoTime)
@@ -132,23 +132,22 @@ func (q *Queue) Serve(s Sender, now shard.Instant) {
 			s.Send(next.id, q.spend(now))
 		}
 	}
+	if q.flooded(now) { // This comes last, since the sender's own delay may be all that a write has waited for.
+		q.takeOld(now, func(w waiter) {
+			q.floodUntil, q.level = now.Add(floodLife), 0
+			s.Refuse(w.id, Flood)
+		})
+	}
 }
 
-// dropOld takes out the writes that will not be prompt. In a flood they are refused, and in an outage they wait on as late ones.
-func (q *Queue) dropOld(line []waiter, s Sender, now shard.Instant) []waiter {
-	outage := q.stalled(now) || q.Refusing(now)
-	for ; len(line) > 0 && now.Sub(line[0].since) > floodWait; line = line[1:] {
-		switch {
-		case outage:
-			heap.Push(&q.late, line[0])
-		case q.flooded(now):
-			q.floodUntil, q.level = now.Add(floodLife), 0
-			s.Refuse(line[0].id, Flood)
-		default:
-			return line
+// takeOld takes out the writes that are not late, and have waited for floodWait.
+func (q *Queue) takeOld(now shard.Instant, take func(waiter)) {
+	for _, line := range []*[]waiter{&q.quiet, &q.busy} {
+		for len(*line) > 0 && now.Sub((*line)[0].since) > floodWait {
+			take((*line)[0])
+			*line = (*line)[1:]
 		}
 	}
-	return line
 }
 
 // lacksTime reports that the primary's queue is to blame if a write's answer would come too late. In an outage it is not.

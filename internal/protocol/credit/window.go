@@ -157,8 +157,9 @@ func (q *Queue) Confirmed(t Ticket, now shard.Instant) {
 	} else if now.Sub(w.slowAt) > standingGap {
 		w.slowSince = 0
 	}
+	size := w.earned + float64(w.granted.Spare) - 0.5 // On average, a fraction of a credit is of no use.
 	// Over one round trip, this makes earned the whole window times the kept delay over the true one.
-	gain := min(float64(w.unqueued()+keptQueue)/float64(took), mostGrowth) - w.earned/(w.earned+float64(w.granted.Spare))
+	gain := min(float64(w.unqueued()+keptQueue)/float64(took), mostGrowth) - w.earned/size
 	if gain > 0 && t.needed || gain < 0 && (w.stands() || q.flooded(now)) {
 		w.earned = max(w.earned+gain, 0)
 	}

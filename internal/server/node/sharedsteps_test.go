@@ -2,6 +2,7 @@ package node
 
 import (
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -81,5 +82,44 @@ func TestANodeThatWasStoppedPutsItsPeersFirstForAMoment(t *testing.T) {
 	e.timerFrom.Store(int64(resumed.Add(resumeFor)))
 	if !e.resuming(resumed.Add(resumeFor/2)) || e.resuming(resumed.Add(resumeFor)) {
 		t.Fatalf("it must hold its clients back for %v, and no longer", resumeFor)
+	}
+}
+
+func TestAnyNumberOfPeersHaveOnePlaceBeforeTheClients(t *testing.T) {
+	const peers = 60
+	n := new(node)
+	n.engine.mu.Lock()
+	var delivering sync.WaitGroup
+	for range peers {
+		delivering.Go(func() { n.deliver("n1", nil) })
+	}
+	for countStacks("(*node).deliver") < peers || countStacks("(*engine).lock") == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	if queued := countStacks("(*engine).lock"); queued != 1 {
+		t.Errorf("the peers have %d places in the queue for the lock", queued)
+	}
+	n.engine.mu.Unlock()
+	delivering.Wait()
+}
+
+func TestOnlyALongAndOldLineRefusesWritesAndNeverAForwarders(t *testing.T) {
+	const began = shard.Instant(time.Hour)
+	n := new(node)
+	direct, forwarder := &client{node: n}, &client{node: n, shared: true}
+	later := began.Add(2 * longestLine)
+	for range maxSharedStep {
+		n.engine.clients.join(&sharedInput{joinedAt: began, leads: make(chan bool, 1)})
+	}
+	if direct.flooded(later) {
+		t.Error("a line that one step takes is a flood")
+	}
+	n.engine.clients.join(&sharedInput{joinedAt: began, leads: make(chan bool, 1)})
+	if direct.flooded(began) || !direct.flooded(later) || forwarder.flooded(later) {
+		t.Error("want only a client refused, and only once the line is old")
+	}
+	n.engine.clients.leave(maxSharedStep)
+	if direct.flooded(later) {
+		t.Error("the flood has outlasted its line")
 	}
 }
