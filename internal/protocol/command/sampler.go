@@ -12,8 +12,8 @@ import (
 // hashes and a random one of windowSlots slots, and succeeds if the window has a member for that slot.
 // So all members are equally likely, as long as no window holds more members than slots.
 //
-// The hashes need not lie evenly: a program that removes the pages of a scan empties one end of them.
-// So the sampler first measures their density, and makes its windows narrower where that is higher.
+// The hashes need not lie evenly: a program that removes the pages of a scan leaves gaps in them.
+// So the sampler first measures their density, leaves out the gaps that it finds, and makes its windows narrower where the density is higher.
 // See journal/even-draws.md.
 type sampler struct {
 	from *collection
@@ -26,7 +26,8 @@ type sampler struct {
 
 type densityPoint struct {
 	hash    float64
-	density float64 // In members for each hash.
+	gapEnd  float64 // No member lies from hash up to this.
+	density float64 // In members for each hash, among those that come next.
 }
 
 const (
@@ -42,8 +43,10 @@ const (
 
 // newSampler measures the density at both ends, and then in between until that explains the collection's size.
 func newSampler(c *collection) *sampler {
-	s := &sampler{from: c, points: []densityPoint{c.densityAtEnd(false), c.densityAtEnd(true)}}
-	s.points[1].hash++
+	first, _ := c.measure(shard.Walk{})
+	last, _ := c.measure(shard.Walk{Reverse: true})
+	last.hash++
+	s := &sampler{from: c, points: []densityPoint{first, last}}
 	for size := float64(c.size); ; {
 		estimate := s.sum(s.members)
 		s.windowLoad = windowMembers * min(1, estimate/size)
@@ -60,10 +63,10 @@ func newSampler(c *collection) *sampler {
 	}
 }
 
-// A stretch has the number of the point at which it starts.
+// A stretch has the number of the point behind whose gap it starts.
 
 func (s *sampler) width(stretch int) float64 {
-	return s.points[stretch+1].hash - s.points[stretch].hash
+	return max(0, s.points[stretch+1].hash-s.points[stretch].gapEnd)
 }
 
 func (s *sampler) density(stretch int) float64 {
@@ -75,7 +78,12 @@ func (s *sampler) members(stretch int) float64 { return s.width(stretch) * s.den
 func (s *sampler) window(stretch int) float64 { return s.windowLoad / s.density(stretch) }
 
 // windows is a stretch's share of the tries. It counts the window that starts before the stretch and reaches into it.
-func (s *sampler) windows(stretch int) float64 { return s.width(stretch)/s.window(stretch) + 1 }
+func (s *sampler) windows(stretch int) float64 {
+	if s.width(stretch) == 0 {
+		return 0
+	}
+	return s.width(stretch)/s.window(stretch) + 1
+}
 
 func (s *sampler) sum(of func(stretch int) float64) (total float64) {
 	for stretch := range len(s.points) - 1 {
@@ -91,32 +99,35 @@ func (s *sampler) splitLargest(by func(stretch int) float64) {
 			largest = stretch
 		}
 	}
-	middle := nameHash(s.points[largest].hash + s.width(largest)/2)
-	_, last, count := s.from.readRun(shard.Walk{Edge: appendHash(nil, s.from.kind, middle)})
-	s.points = slices.Insert(s.points, largest+1, newDensityPoint(middle, last, count))
+	middle := nameHash(s.points[largest].gapEnd + s.width(largest)/2)
+	point, count := s.from.measure(shard.Walk{Edge: appendHash(nil, s.from.kind, middle)})
+	point.hash = float64(middle)
+	if count < membersPerPoint { // These are among the members that the last point has measured.
+		point.density = s.points[len(s.points)-1].density
+	}
+	s.points = slices.Insert(s.points, largest+1, point)
 }
 
-func (c *collection) densityAtEnd(upper bool) densityPoint {
-	first, last, count := c.readRun(shard.Walk{Reverse: upper})
-	return newDensityPoint(first, last, count-1)
-}
-
-func newDensityPoint(at, reach nameHash, members int) densityPoint {
-	return densityPoint{hash: float64(at), density: float64(max(members, 1)) / (math.Abs(float64(reach)-float64(at)) + 1)}
-}
-
-// readRun returns the first and the last hash of the next few members, and their number.
-func (c *collection) readRun(w shard.Walk) (first, last nameHash, count int) {
+// measure returns a point at the first member of a walk, and how many members it has read.
+// A gap before or among those would hide how closely they lie, so it leaves that out.
+func (c *collection) measure(w shard.Walk) (point densityPoint, count int) {
+	var last, width, widestGap float64
 	w.Prefix, w.Expect = memberPrefixes[c.kind], membersPerPoint
 	c.walk(w, func(it item) bool {
-		last = hashOf(it.name)
+		hash := float64(hashOf(it.name))
 		if count == 0 {
-			first = last
+			point.hash, point.gapEnd, last = hash, hash, hash
 		}
+		gap := math.Abs(hash - last)
+		last, width, widestGap = hash, width+gap, max(widestGap, gap)
 		count++
 		return count < membersPerPoint
 	})
-	return first, last, count
+	if widestGap > width/2 { // Chance does that to one even run in 1,000.
+		width -= widestGap
+	}
+	point.density = float64(max(count-1, 1)) / (width + 1)
+	return point, count
 }
 
 func (s *sampler) randomStretch(random *rand.Rand) (stretch int) {
@@ -134,7 +145,7 @@ func (s *sampler) draw() (drawn item, found bool) {
 	random := rand.New(&r.random)
 	for answered := true; answered && !found; {
 		stretch, slot := s.randomStretch(random), r.below(windowSlots)
-		low, high, window := s.points[stretch].hash, s.points[stretch+1].hash, s.window(stretch)
+		low, high, window := s.points[stretch].gapEnd, s.points[stretch+1].hash, s.window(stretch)
 		start := low - window + random.Float64()*(high-low+window)
 		low, high = math.Ceil(max(low, start)), min(high, start+window)
 		if low >= high && r.visit() {

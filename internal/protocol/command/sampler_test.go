@@ -23,6 +23,11 @@ func step(at, below, above float64) shape {
 	}
 }
 
+// pagesLeft is a scan that has removed all but some of its pages, which are such a share of the hashes.
+func pagesLeft(pages, share float64) shape {
+	return func(place float64) float64 { return step(share, 1, 0)(math.Mod(place*pages, 1)) }
+}
+
 var shapes = map[string]shape{
 	"untouched":                     step(0, 1, 1),
 	"half scanned away":             step(0.5, 0, 1),
@@ -32,6 +37,9 @@ var shapes = map[string]shape{
 	"thinned by half a scan":        step(0.5, 0.4, 1),
 	"scanned while it grows":        func(place float64) float64 { return 1 - math.Mod(place+0.7, 1) },
 	"without its middle":            func(place float64) float64 { return step(0.48, 0, 1)(math.Abs(place - 0.5)) },
+	"with one page in ten left":     pagesLeft(5, 0.1),
+	"with one page in 100 left":     pagesLeft(10, 0.01),
+	"with many short pages left":    pagesLeft(25, 0.1),
 	"with little but its middle":    func(place float64) float64 { return step(0.05, 1, 0.02)(math.Abs(place - 0.4)) },
 }
 
