@@ -30,6 +30,7 @@ type ledger struct {
 	mu      sync.RWMutex
 	keys    map[string]imprint // As of the last tally. Nil until the database has been read.
 	tallies tallies
+	moved   chan struct{} // Closed at the next change. Nil while the ledger does not follow the database.
 }
 
 func newLedger(checked tallies) *ledger {
@@ -78,7 +79,9 @@ func (l *ledger) follow(ctx context.Context, server *etcdserver.EtcdServer) erro
 	keys, sum := imprintsOf(found)
 	l.mu.Lock()
 	l.keys, l.tallies = keys, append(l.tallies.upTo(found.Rev-1), tally{found.Rev, sum})
+	l.moved = make(chan struct{})
 	l.mu.Unlock()
+	defer l.stopFollowing()
 	changes := server.KV().NewWatchStream()
 	defer changes.Close()
 	_, err := changes.Watch(ctx, 0, []byte{0}, []byte{}, found.Rev+1)
@@ -98,6 +101,13 @@ func (l *ledger) follow(ctx context.Context, server *etcdserver.EtcdServer) erro
 		l.enter(next.Events)
 	}
 	return err
+}
+
+func (l *ledger) stopFollowing() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	close(l.moved)
+	l.moved = nil
 }
 
 func (l *ledger) forget() {
@@ -120,6 +130,27 @@ func (l *ledger) enter(events []*mvccpb.Event) {
 		l.tallies = append(l.tallies.upTo(next.Revision-1), next)
 	}
 	l.tallies = l.tallies[max(0, len(l.tallies)-keptTallies):]
+	if l.moved != nil {
+		close(l.moved)
+		l.moved = make(chan struct{})
+	}
+}
+
+// await returns once the ledger has entered a revision, or does not follow the database.
+func (l *ledger) await(ctx context.Context, revision int64) error {
+	for {
+		l.mu.RLock()
+		reached, moved := l.tallies.last().Revision, l.moved
+		l.mu.RUnlock()
+		if reached >= revision || moved == nil {
+			return nil
+		}
+		select {
+		case <-moved:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // asOf returns the last tally up to a revision, or the zero one.
@@ -173,7 +204,12 @@ func (l *ledger) keepSaving(ctx context.Context, save func(tallies) error) {
 // intercept withholds an answer that has a damaged key. The caller then asks another member.
 func (l *ledger) intercept(ctx context.Context, request any, _ *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
 	reply, err := serve(ctx, request)
-	if t, _ := reply.(*etcdserverpb.TxnResponse); l.doubtsAny(t) && !l.audit(ctx) {
+	t, _ := reply.(*etcdserverpb.TxnResponse)
+	// The ledger hears of a change just after etcd can serve it, and cannot judge that key meanwhile.
+	if err := l.await(ctx, t.GetHeader().GetRevision()); err != nil {
+		return nil, err
+	}
+	if l.doubtsAny(t) && !l.audit(ctx) {
 		return nil, status.Error(codes.Unavailable, errDamagedDatabase.Error())
 	}
 	return reply, err

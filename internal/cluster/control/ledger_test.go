@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"testing/synctest"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
@@ -68,6 +70,31 @@ func TestARunningMemberServesNoDamagedValue(t *testing.T) {
 			if err := <-ended; !errors.Is(err, errDamagedDatabase) {
 				t.Errorf("it ends with %v", err)
 			}
+		})
+	}
+}
+
+func TestAnAnswerWaitsUntilTheLedgerCanJudgeIt(t *testing.T) {
+	change := []*mvccpb.Event{{Kv: &mvccpb.KeyValue{Key: []byte("k"), ModRevision: 2}}}
+	for name, release := range map[string]func(*ledger){
+		"it enters the change": func(l *ledger) { l.enter(change) },
+		"it stops":             (*ledger).stopFollowing,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l, answered := newLedger(tallies{{Revision: 1}}), make(chan error, 1)
+			l.keys, l.moved = map[string]imprint{}, make(chan struct{})
+			go func() {
+				_, err := l.intercept(t.Context(), nil, nil, func(context.Context, any) (any, error) {
+					return &etcdserverpb.TxnResponse{Header: &etcdserverpb.ResponseHeader{Revision: 2}}, nil
+				})
+				answered <- err
+			}()
+			synctest.Wait()
+			if len(answered) > 0 {
+				t.Errorf("the answer left before %s", name)
+			}
+			release(l)
+			must(t, <-answered)
 		})
 	}
 }
