@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -342,9 +343,16 @@ func (m *machine) install(t *rapid.T) {
 	if rapid.Bool().Draw(t, "patch") {
 		begin = m.store.BeginPatch
 	}
-	in := addSnapshot(t, old.snap, begin(old.id, old.snap.Point, old.snap.Time))
-	defer in.Close()
-	check(t, in.Commit())
+	// A sweep in the background may delete leftovers under a patch, which is then refused. A node asks again.
+	const mostSweeps = 3
+	err := errBaseChanged
+	for try := 0; try <= mostSweeps && errors.Is(err, errBaseChanged); try++ {
+		m.checkAll(t)
+		in := addSnapshot(t, old.snap, begin(old.id, old.snap.Point, old.snap.Time))
+		err = in.Commit()
+		in.Close()
+	}
+	check(t, err)
 	m.history[old.id] = []version{old.was}
 }
 

@@ -108,3 +108,28 @@ func TestAShrinkMustFitAndFreeSpace(t *testing.T) {
 		})
 	}
 }
+
+// The patch finds the element on disk, and so does not stage it. Committing it after the sweep would lose that element.
+func TestAPatchIsRefusedOnceASweepHasTakenWhatItComparedWith(t *testing.T) {
+	t.Parallel()
+	const key = "{u}:inbox"
+	s := openSpacious(t, nil)
+	write(t, s, 0, head(key, largeHash, ""), element(shard.PutElement, key, "name", "value"))
+	snap, err := s.Snapshot(0)
+	check(t, err)
+	defer snap.Close()
+	want := wholeSnapshot(t, s)
+	write(t, s, 0, put(key, "text"))
+	in := addSnapshot(t, snap, s.BeginPatch(0, snap.Point, snap.Time))
+	defer in.Close()
+	check(t, s.sweepWhole(t.Context(), elementSection))
+	if err := in.Commit(); !errors.Is(err, errBaseChanged) {
+		t.Fatalf("the patch gave %v", err)
+	}
+	again := addSnapshot(t, snap, s.BeginPatch(0, snap.Point, snap.Time))
+	defer again.Close()
+	check(t, again.Commit())
+	if !bytes.Equal(want, wholeSnapshot(t, s)) {
+		t.Error("the second patch left another copy than the snapshot's")
+	}
+}
