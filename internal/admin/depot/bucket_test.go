@@ -63,6 +63,36 @@ func TestNoBucketLetsAFileBeCreatedTwice(t *testing.T) {
 	}
 }
 
+// lockedServer refuses the writes and deletes that a rule forbids. It may lose the answer to each file's first write.
+func lockedServer(t *testing.T, forbids func(exists, onlyNew bool) bool, losesAnswers bool) *depottest.Server {
+	server, written := depottest.Start(t, depottest.Obeys), new(sync.Map)
+	server.Handle(func(r depottest.Request) depottest.Answer {
+		if r.Method != http.MethodPut && r.Method != http.MethodDelete {
+			return server.Do(r)
+		}
+		_, exists := written.LoadOrStore(r.Key, true)
+		if forbids(exists, r.Header.Get("If-None-Match") != "") {
+			return depottest.Refusal(http.StatusForbidden, "RetentionPolicyNotMet")
+		}
+		answer := server.Do(r)
+		if losesAnswers && !exists {
+			return depottest.Answer{}
+		}
+		return answer
+	})
+	return server
+}
+
+// The repeat then meets the ban, where another bucket would say that the file exists.
+func TestALostAnswerIsNoRefusalInABucketThatForbidsOverwriting(t *testing.T) {
+	t.Parallel()
+	s := lockedServer(t, func(exists, _ bool) bool { return exists }, true).Bucket(t, "p")
+	if err := s.Create(t.Context(), "a", []byte("first")); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("the creation gave %v", err)
+	}
+	wantFile(t, s, "a", []byte("first"))
+}
+
 func TestABucketThatForbidsOverwritingTakesNewFiles(t *testing.T) {
 	t.Parallel()
 	for rule, forbids := range map[string]func(exists, onlyNew bool) bool{
@@ -70,15 +100,7 @@ func TestABucketThatForbidsOverwritingTakesNewFiles(t *testing.T) {
 		"a retention that precedes the conditions": func(exists, _ bool) bool { return exists },
 		"a policy that demands the condition":      func(_, onlyNew bool) bool { return !onlyNew },
 	} {
-		server, written := depottest.Start(t, depottest.Obeys), new(sync.Map)
-		server.Handle(func(r depottest.Request) depottest.Answer {
-			if r.Method == http.MethodPut || r.Method == http.MethodDelete {
-				if _, exists := written.LoadOrStore(r.Key, true); forbids(exists, r.Header.Get("If-None-Match") != "") {
-					return depottest.Refusal(http.StatusForbidden, "RetentionPolicyNotMet")
-				}
-			}
-			return server.Do(r)
-		})
+		server := lockedServer(t, forbids, false)
 		s, err := depot.Unlock(t.Context(), server.Bucket(t, "p"), secret, depot.ToWrite)
 		if err != nil {
 			t.Fatalf("under %s: %v", rule, err)

@@ -113,10 +113,8 @@ func (b *bucket) probe(ctx context.Context) (fences bool, _ error) {
 			}
 		case isUnsupported(err):
 			return false, nil
-		case isForbidden(err):
-			// A ban on overwriting stops a late write too. But if it comes before the
-			// condition, a repeated write learns that its file exists only by looking.
-			return over != Absent, nil
+		case isForbidden(err): // A ban on overwriting stops a late write too.
+			return true, nil
 		default:
 			return false, err
 		}
@@ -135,7 +133,19 @@ func isUnsupported(err error) bool {
 	return answer.StatusCode == http.StatusNotImplemented || answer.Code == minio.NotImplemented || answer.Code == minio.InvalidArgument
 }
 
+// put fails with fs.ErrExist if its condition does, also where a ban on overwriting is tested before the condition for a new file.
 func (b *bucket) put(ctx context.Context, name string, data *io.SectionReader, condition minio.PutObjectOptions) error {
+	err := b.upload(ctx, name, data, condition)
+	if !isForbidden(err) || condition.Header().Get("If-None-Match") == "" {
+		return err
+	}
+	if found, unread := b.Version(ctx, name); unread != nil || found == Absent {
+		return err
+	}
+	return &fs.PathError{Op: "write", Path: Path(b, name), Err: fs.ErrExist}
+}
+
+func (b *bucket) upload(ctx context.Context, name string, data *io.SectionReader, condition minio.PutObjectOptions) error {
 	return b.persist(ctx, "write", name, func() error {
 		if data.Size() > partBytes {
 			return b.putInParts(ctx, b.key(name), data, condition)
