@@ -51,18 +51,92 @@ func (s *trio) startHeld(which ...int) (entered, release func()) {
 	return entered, func() { close(held) }
 }
 
-func (s *trio) lastRestart(i int) (last Restart) {
+func (s *trio) dialBound(i int) *Client {
 	c := s.dial(i)
 	c.Bind(clusterOf(s.t, c), 0)
+	return c
+}
+
+func (s *trio) lastRestart(i int) (last Restart) {
+	c := s.dialBound(i)
 	eventually(s.t, func() (err error) { last, err = c.LastRestart(s.t.Context()); return err })
 	return last
 }
 
-// A bare majority stores a swap. All of it but one member is then restored, and elects a member that lacks the swap.
+// snapshot restarts some members, and returns what puts their folders back to that moment.
+func (s *trio) snapshot(which ...int) (rollBack func()) {
+	s.stop(which...)
+	var rollBacks []func()
+	for _, i := range which {
+		rollBacks = append(rollBacks, save(s.t, s.members[i].Dir))
+	}
+	s.start(which...)
+	s.awaitWhole()
+	return func() {
+		for _, one := range rollBacks {
+			one()
+		}
+	}
+}
+
+func reversed(members []shard.Member) []shard.Member {
+	members = slices.Clone(members)
+	slices.Reverse(members)
+	return members
+}
+
+// swap returns the successor of first that the store then holds, and the Restart under which it was sent.
+func (s *trio) swap(c *Client, first []shard.Config, members []shard.Member) (stored shard.Config, restart Restart, err error) {
+	if restart, err = c.LastRestart(s.t.Context()); err != nil {
+		return stored, restart, err
+	}
+	got, err := c.SwapConfigs(s.t.Context(), restart, successors(first, members...))
+	if err != nil || got[0].Epoch == first[0].Epoch {
+		return stored, restart, errors.Join(errors.New("the swap is not stored"), err)
+	}
+	return got[0], restart, nil
+}
+
+func (s *trio) awaitSwap(c *Client, first []shard.Config, members []shard.Member) (stored shard.Config, restart Restart) {
+	eventually(s.t, func() (err error) { stored, restart, err = s.swap(c, first, members); return err })
+	return stored, restart
+}
+
+// giveOutTwice has a bare majority store a swap. All of it but one member is then restored, and may elect a member that lacks the swap.
 // The restored ones stall before they can record that. The one that has the swap answers only roll calls.
+// It reports whether the store has then taken a rival swap with no new Restart.
+func (s *trio) giveOutTwice(first []shard.Config, current int, restored, behind []int, rollBack func()) bool {
+	const tries = 5
+	c, other := s.dialBound(current), s.dialBound(behind[0])
+	s.cut(behind, append([]int{current}, restored...))
+	won, before := s.awaitSwap(c, first, pair)
+	eventually(s.t, func() error {
+		if slices.ContainsFunc(behind, func(i int) bool { return s.servers[i].Load().Leader() == s.servers[i].Load().MemberID() }) {
+			return errors.New("a member that is cut off still leads")
+		}
+		return nil
+	})
+
+	s.stop(restored...)
+	rollBack()
+	for _, i := range restored {
+		s.servers[current].Load().CutPeer(s.servers[i].Load().MemberID())
+	}
+	s.mend(behind, restored)
+	entered, release := s.startHeld(restored...)
+	defer release()
+	entered()
+	for range tries {
+		if again, after, err := s.swap(other, first, reversed(pair)); err == nil && again.Rivals(won) && after == before {
+			return true
+		}
+	}
+	return false
+}
+
 func TestRestoredMembersCannotVoteASwapAwayUnnoticed(t *testing.T) {
 	t.Parallel()
-	const current, tries = 0, 5
+	const current = 0
 	for name, parts := range map[string]struct{ restored, behind []int }{
 		"one of three": {[]int{1}, []int{2}},
 		"two of five":  {[]int{1, 2}, []int{3, 4}},
@@ -75,52 +149,10 @@ func TestRestoredMembersCannotVoteASwapAwayUnnoticed(t *testing.T) {
 			c := s.dial(current)
 			join(t, c, 0, 3)
 			watch(t, c)(3)
-			first, other := readAll(t, c, 1), s.dial(behind[0])
-			other.Bind(clusterOf(t, c), 0)
+			first := readAll(t, c, 1)
 			s.awaitWhole()
-			s.stop(restored...)
-			var rollBacks []func()
-			for _, i := range restored {
-				rollBacks = append(rollBacks, save(t, s.members[i].Dir))
-			}
-			s.start(restored...)
-			s.awaitWhole()
-			s.cut(behind, append([]int{current}, restored...))
-			swap := func(c *Client, members ...shard.Member) (stored shard.Config, restart Restart, err error) {
-				if restart, err = c.LastRestart(t.Context()); err != nil {
-					return stored, restart, err
-				}
-				got, err := c.SwapConfigs(t.Context(), restart, successors(first, members...))
-				if err != nil || got[0].Epoch == first[0].Epoch {
-					return stored, restart, errors.Join(errors.New("the swap is not stored"), err)
-				}
-				return got[0], restart, nil
-			}
-			var won shard.Config
-			var before Restart
-			eventually(t, func() (err error) { won, before, err = swap(c, pair...); return err })
-			eventually(t, func() error {
-				if slices.ContainsFunc(behind, func(i int) bool { return s.servers[i].Load().Leader() == s.servers[i].Load().MemberID() }) {
-					return errors.New("a member that is cut off still leads")
-				}
-				return nil
-			})
-
-			s.stop(restored...)
-			for n, i := range restored {
-				rollBacks[n]()
-				s.servers[current].Load().CutPeer(s.servers[i].Load().MemberID())
-			}
-			s.mend(behind, restored)
-			entered, release := s.startHeld(restored...)
-			defer release()
-			entered()
-			rival := slices.Clone(pair)
-			slices.Reverse(rival)
-			for range tries {
-				if again, after, err := swap(other, rival...); err == nil && again.Rivals(won) && after == before {
-					t.Fatalf("epoch %d was given out twice, and no restart is recorded", won.Epoch)
-				}
+			if s.giveOutTwice(first, current, restored, behind, s.snapshot(restored...)) {
+				t.Fatal("an epoch was given out twice, and no restart is recorded")
 			}
 		})
 	}

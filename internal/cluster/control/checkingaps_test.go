@@ -1,0 +1,94 @@
+package control
+
+import (
+	"context"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/embed"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+)
+
+// These tests show what a check-in does not cover. checkin_test.go has their helpers.
+
+// logSwap hands a swap to the leader's etcd, as a member does once the swap's roll call has passed.
+// It returns when the leader's log has the swap, and does not wait for a commit.
+func (s *trio) logSwap(leader int, swap Swap) {
+	key := []byte(configKey(swap.From.Shard))
+	from := &etcdserverpb.Compare{Key: key, Target: etcdserverpb.Compare_VALUE, TargetUnion: &etcdserverpb.Compare_Value{Value: []byte(encodeConfig(swap.From))}}
+	put := &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: key, Value: []byte(encodeConfig(swap.Next))}}
+	ctx, cancel := context.WithTimeout(s.t.Context(), callTimeout)
+	defer cancel()
+	request := &etcdserverpb.TxnRequest{Compare: []*etcdserverpb.Compare{from}, Success: []*etcdserverpb.RequestOp{{Request: put}}}
+	if _, err := s.servers[leader].Load().Txn(ctx, request); err == nil {
+		s.t.Fatal("a leader that is cut off has committed a swap")
+	}
+}
+
+// The leader dies with a swap that only its log has. The others store a rival, and one of them is then restored.
+// The old leader returns with that one. Its log is the longer, so its swap commits ahead of every restart.
+func TestASwapThatWasOnlyLoggedCannotReplaceOneThatWasStored(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Sometimes(t, "logged-swap-outlives-its-rival", "given out twice") // An election may come before the swap is logged.
+	s := newTrio(t)
+	c := s.dial(0)
+	join(t, c, 0, 3)
+	watch(t, c)(3)
+	first := readAll(t, c, 1)
+	s.awaitWhole()
+	leader := s.leader()
+	restored, current := (leader+1)%3, (leader+2)%3
+	rollBack := s.snapshot(restored)
+	if s.leader() != leader {
+		t.Skip("another member has taken the lead")
+	}
+	s.cut([]int{leader}, []int{restored, current})
+	s.logSwap(leader, successors(first, reversed(pair)...)[0])
+	s.stop(leader)
+	won, _ := s.awaitSwap(s.dialBound(current), first, pair)
+
+	s.stop(restored, current)
+	rollBack()
+	s.start(leader, restored)
+	if stored := readAll(t, s.dialBound(leader), 1)[0]; stored.Rivals(won) {
+		bug.Errorf("epoch %d was given out twice, and no node has been asked to vouch", won.Epoch)
+	}
+	if !s.lastRestart(leader).InQuestion() {
+		t.Error("no restart is recorded afterwards")
+	}
+}
+
+// Two members are restored from when the store had three. They are a majority of that list, so they wait for no other promise.
+func TestMembersFromBeforeTheStoreGrewCannotVoteASwapAwayUnnoticed(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Sometimes(t, "old-members-promise-only-each-other", "given out twice") // A busy machine may take too long to elect.
+	const current = 0
+	restored, behind := []int{1, 2}, []int{3, 4}
+	s := planStore(t, 5)
+	all := s.members
+	s.members = all[:3]
+	s.start(current, 1, 2)
+	c := s.dial(current)
+	join(t, c, 0, 3)
+	watch(t, c)(3)
+	first := readAll(t, c, 1)
+	s.awaitWhole()
+	rollBack := s.snapshot(restored...)
+	for _, i := range behind {
+		s.members = all[:i+1]
+		eventually(t, func() error { return c.Invite(t.Context(), all[i].Name, all[i].PeerListen) })
+		s.start(i)
+		s.awaitWhole()
+	}
+	s.stop(0, 1, 2, 3, 4) // etcd panics at its stop if a link was cut that it has kept since a member joined.
+	s.start(0, 1, 2, 3, 4)
+	s.awaitWhole()
+	for _, i := range restored { // Their next start lets another member stand for election first.
+		usual := s.members[i].adjust
+		s.members[i].adjust = func(config *embed.Config) { usual(config); config.ElectionMs = 50 * electionMs }
+	}
+	if s.giveOutTwice(first, current, restored, behind, rollBack) {
+		bug.Error("an epoch was given out twice, and no restart is recorded")
+	}
+}
