@@ -21,4 +21,7 @@ Reading ahead early there too still left it in 10 runs of 11. The pipeline had w
 **The rule now** names no particular wait. A TLS connection that has not read for 50 ms takes in its input before its writes start, and reads up to 8 MiB ahead while one is held. That costs a millisecond after such a wait.
 Each of the two cases undid the later write in 4 runs of 4 before, and in none of 6 after.
 
-**Tests.** `TestAWriteWhoseClientEndsOnlyTLSDoesNotUndoALaterOne`, `TestAnEndOfTLSThatIsReadLateIsAsOldAsItsBytes` and `TestAPipelineWhoseClientEndsOnlyTLSDoesNotUndoALaterWrite`.
+**That left a stall of the server.** A node was paused for 0.7 s, and redis-py's asyncio client timed out meanwhile. The first read afterwards counted as fresh, although it took only the start of the pipeline, so 4 of 7 pipelines undid a later write.
+The first writes after a stall of 0.1 s now take in their input too.
+
+**Tests.** `TestAWriteWhoseClientEndsOnlyTLSDoesNotUndoALaterOne`, `TestAnEndOfTLSThatIsReadLateIsAsOldAsItsBytes`, `TestAPipelineWhoseClientEndsOnlyTLSDoesNotUndoALaterWrite` and `TestAPipelineThatEndedTLSDuringAStallDoesNotUndoALaterWrite`.

@@ -78,3 +78,21 @@ func TestAPipelineWhoseClientEndsOnlyTLSDoesNotUndoALaterWrite(t *testing.T) {
 		})
 	}
 }
+
+// The node's first read after its stall is fresh, but takes only the start of what has waited.
+func TestAPipelineThatEndedTLSDuringAStallDoesNotUndoALaterWrite(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: 1, Secure: true})
+	follower := cluster.Nodes[3]
+	other, c := dialWriter(t, cluster, cluster.Nodes[0].RESP), dialWriter(t, cluster, follower.RESP)
+	c.play("SET warm 1 => +OK")
+	follower.Pause()
+	c.send("SET a old\r\n" + strings.Repeat("SET filler "+strings.Repeat("v", 100)+"\r\n", 300))
+	time.Sleep(3 * quietTime) // Its timeout.
+	_ = c.Conn.(*tls.Conn).CloseWrite()
+	time.Sleep(2 * quietTime)
+	other.play("SET a new => +OK")
+	follower.Resume()
+	_, _ = io.Copy(io.Discard, c.replies) // Until its writes have ended, one way or another.
+	other.play("GET a => 'new'")
+}

@@ -43,7 +43,9 @@ func (p *pauses) beat() {
 }
 
 func (p *pauses) stalledSince(t shard.Instant) bool {
-	p.beat() // The caller may have woken before watch did.
+	if clock.Now().Sub(shard.Instant(p.beatAt.Load())) > quietTime { // The caller woke before watch did.
+		p.beat()
+	}
 	return shard.Instant(p.stalledAt.Load()) > t
 }
 
