@@ -22,13 +22,13 @@ The member starts after one commit, or once a majority of the voters has promise
 
 ## The argument
 
-The claim is this: **if a history of the store lacks an entry that was once committed, it serves no swap before it has recorded a new restart.** Call the restarted member R. Until R starts etcd it is only a member that has crashed, which Raft allows for.
+The claim is this: **if a history of the store lacks an entry that was once committed, no swap passes its roll call there before it has recorded a new restart.** That leaves out a swap whose roll call was earlier, and members that are two changes of membership behind. [Both can lose writes](#what-it-does-not-cover). Call the restarted member R. Until R starts etcd it is only a member that has crashed, which Raft allows for.
 
 **1. A commit makes R's loss harmless.** The entry was proposed after R's call, so R has not acknowledged it, and a majority Q without R holds it. Each member of Q holds the whole log up to it. That includes every entry which R had helped to commit, since R had not yet been able to break Raft. Any later leader needs a vote from Q, so it has them too. A deposed leader cannot use R's forgotten term, since it needs a member of Q as well.
 
 **2. R casts no second vote.** With five members, R may have voted for the present leader, and a rival of the same term may have been paused with two votes. R's vote would give that term two leaders. So R writes the commit's term into its log, as one in which it has voted. A vote that R has forgotten in a later term is harmless: that candidate lacks the entry, so nobody in Q votes for it.
 
-**3. Without a commit, a majority P has promised.** A history that lacks an entry needs a leader elected after R started, and so after every promise. A swap needs a roll call of a majority, begun under the present leader and term. That majority includes a member of P, which first records a restart. If it does so in the new history, the claim holds. If it had done so earlier in the old one, that was a commit after R went down, by a majority that either lacked R or had brought R up to date, and step 1 applies.
+**3. Without a commit, a majority P has promised.** A history that lacks an entry begins after R has started, and so after every promise. Its leader is new, or was deposed while it was paused. A swap needs a roll call of a majority, begun under the present leader and term and within the last 1.2 s. That majority includes a member of P, which first records a restart. If it does so in the new history, the claim holds. If it had done so earlier in the old one, that was a commit after R went down, by a majority that either lacked R or had brought R up to date, and step 1 applies.
 
 **4. A member that dies midway.** Promises are kept in memory. Let X be in P, whether it is R or another, and let X restart before it has paid. X then records a restart as any restarted member does, unless a majority K without X gives commits. K and P share a member Y. If Y had promised before its commit, it paid first. If it promised afterwards, then R was still waiting, and that commit was one without R. If Y has restarted too, the same argument applies to its own check-in, which was earlier. This is why one commit is enough to vote, and not enough to skip the record.
 
@@ -47,8 +47,8 @@ The claim is this: **if a history of the store lacks an entry that was once comm
 ## What it does not cover
 
 - **A member of `6e8a7280`** has no such path either, and counts as a promise that it does not keep. Waiting for it would stop the first member of every upgrade. So the claim holds once all members run this release, and until then the store is as safe as it was. Nothing new is stored, so the rule needs no feature level, and a member can go back.
-- **Every member of P is two or more changes of membership behind.** That takes a disk from before both changes, beside members that have been cut off since. R still records a restart unless it stalls.
-- **A member that is paused between a swap's roll call and its proposal,** for as long as another is restored and elects a new leader, can propose that swap ahead of the restart. The roll call has always had this gap.
+- **Every member of P is two or more changes of membership behind.** Members that were restored together are enough, since they wait for no other answer. That is [an open bug](bugs/old-members-promise-only-each-other.md). Two changes after the check-in would do the same, if R took part in both without recording its restart.
+- **A swap that passed its roll call before the check-in** can commit ahead of the restart. It may have waited in a paused member, or for any time in a dead leader's log. The roll call has always had this gap, which is [an open bug](bugs/logged-swap-outlives-its-rival.md).
 - A member that is resumed with its memory does not start at all. That is [a limit](bugs/store-goes-back-unnoticed.md).
 - A store of one member, and an etcd of your own, record every restart as before.
 

@@ -26,6 +26,21 @@ So a member was as likely as the 16 gaps before it were wide. A scan goes in the
 The draws are not exactly even. The density is measured on 16 members at a point, and where it comes out too low, members with close neighbours lose some draws, as the last row shows.
 The first version accepted a measurement that explained 0.7 to 2 times the size, and gave that row 114 to 251. It now asks for 1 to 1.6.
 
+**Scattered pages.** A second check removed all but some pages of a scan. The sampler measured across the gaps, so a window held a whole page, and 237 of 1,000 members got none of 30,000 draws.
+It now measures from the first member behind a gap, makes no tries in the gaps that it has found, and leaves out a gap among the 16 members. Without the last, pages of 20 stayed uneven.
+With 100 draws for each member, in commands of 25, fair counts are about 65 to 140:
+
+| Members | Pages | Share of the scan that is left | Draws of a member | Visits for each draw |
+|---|---|---|---|---|
+| 500 | 5 | A tenth | 70 to 128 | 25 |
+| 500 | 10 | A hundredth | 72 to 134 | 48 |
+| 500 | 50 | A tenth | 11 to 135 | 54 |
+| 5,000 | 50 | A hundredth | 65 to 140 | 210 |
+| 5,000 | 50 | A tenth | 43 to 142 | 58 |
+| 5,000 | 500 | A tenth | 4 to 145 | 64 |
+
+So many pages of about ten are still uneven, since 16 members then span several gaps. Only counts in the stored form would be exact.
+
 **The price,** in three runs through the Redis port of three nodes on three cores, with a set of 200,000:
 
 | | Before | Now |

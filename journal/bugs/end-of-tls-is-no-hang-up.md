@@ -22,6 +22,6 @@ Reading ahead early there too still left it in 10 runs of 11. The pipeline had w
 Each of the two cases undid the later write in 4 runs of 4 before, and in none of 6 after.
 
 **That left a stall of the server.** A node was paused for 0.7 s, and redis-py's asyncio client timed out meanwhile. The first read afterwards counted as fresh, although it took only the start of the pipeline, so 4 of 7 pipelines undid a later write.
-The first writes after a stall of 0.1 s now take in their input too.
+The first writes after a stall of 0.1 s now take in their input too. A pipeline of hundreds of KB can still do it, since its end then waits in the client.
 
 **Tests.** `TestAWriteWhoseClientEndsOnlyTLSDoesNotUndoALaterOne`, `TestAnEndOfTLSThatIsReadLateIsAsOldAsItsBytes`, `TestAPipelineWhoseClientEndsOnlyTLSDoesNotUndoALaterWrite` and `TestAPipelineThatEndedTLSDuringAStallDoesNotUndoALaterWrite`.
