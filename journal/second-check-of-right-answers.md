@@ -8,7 +8,7 @@ Each fix since `6e8a7280` was tried on real processes by a reader who had writte
 |---|---|---|
 | Check-in | A swap that only a dead leader has logged | An epoch is given out twice. [Open](bugs/logged-swap-outlives-its-rival.md). |
 | Check-in | Two members restored from before the store grew | The same. [Open](bugs/old-members-promise-only-each-other.md). |
-| Input of TLS | The node is paused for 0.7 s while asyncio times out | 4 of 7 pipelines undid a later write. [Fixed](bugs/end-of-tls-is-no-hang-up.md) for 16 of 16 pipelines of up to 40 KB. Of 12 longer ones 4 still did, whose hang-up was [queued behind their input](../docs/redis.md#what-libraries-do-to-any-redis). | |
+| Input of TLS | The node is paused for 0.7 s while asyncio times out | 4 of 7 pipelines undid a later write. [Fixed](bugs/end-of-tls-is-no-hang-up.md) for 16 of 16 pipelines of up to 40 KB. Of 12 longer ones 4 still did, whose hang-up was [queued behind their input](../docs/redis.md#what-libraries-do-to-any-redis). |
 | Even draws | A scan removes all but one page in 100 | A quarter of the members were never drawn. [Fixed](even-draws.md), except for many pages of about ten. |
 | Locked bucket | The ban comes before the conditions, and answers are lost | The archiver exited. [Fixed](bugs/locked-bucket-stops-the-archiver.md). |
 
@@ -33,3 +33,8 @@ Each fix since `6e8a7280` was tried on real processes by a reader who had writte
 - **`TestARunningMemberServesNoDamagedValue`** showed a real gap. The ledger hears of a change after etcd can serve it, and trusted the key meanwhile. With the ledger delayed by 0.3 s, both cases failed. An answer now waits for the ledger.
 - **`TestMatchesModel`** was wrong. A sweep deleted leftovers under a patch, which was rightly refused, since it may rely on them. The model now asks again, as a node does.
 - **`TestAnEmptiedMemberAtAnothersOldAddressExpelsNobodyElse`** is not slowed by the check-in, which was our wrong guess. It took 20 to 29 s in seven runs before that change. The extra 7 s come when a joiner's first entry reaches it inside the leader's snapshot, and etcd waits out its timeout for the answer. The longest single wait is about 15 s.
+
+## Tests that the fixes had changed
+
+The checker of histories let a write show its old and its new version by turns after an accepted loss. It now demands one in each generation.
+The other changed tests are as strict as before, or follow a changed rule. The tests that went with the owners of shards checked nothing of standalone clients that no other test does.

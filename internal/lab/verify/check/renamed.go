@@ -17,6 +17,19 @@ func renames(version, written history.Position) bool {
 	return shard.Position(version) == g.Origin() && !g.Renewed() && written < version
 }
 
+// shownVersion is the version that a read gave for a write.
+type shownVersion struct {
+	write   *history.Op
+	in      shard.Generation
+	version history.Position
+}
+
+// contradicts reports that one generation has shown a write both renamed and not. Every copy gets the new version as the generation starts.
+func (s shownVersion) contradicts(earlier shownVersion) bool {
+	sameRow := s.write != nil && s.write == earlier.write && s.in == earlier.in
+	return sameRow && (renames(s.version, earlier.version) || renames(earlier.version, s.version))
+}
+
 // mayBeRenamedUnder reports that an accepted loss may have replaced the version of a failed condition. The key then
 // went on in a later generation, was not seen in the version's own after the failure, and never showed that version again.
 func (k *key) mayBeRenamedUnder(failed touch) bool {

@@ -20,6 +20,9 @@ func TestOnlyAnAcceptedLossMayChangeAWritesVersion(t *testing.T) {
 		"a renewal's origin":                {func(s *story) { s.get(1, renewed, renewed+1) }, ExactReads},
 		"the origin, before it":             {func(s *story) { s.get(1, origin, 2) }, ExactReads},
 		"the origin, for a later write":     {func(s *story) { s.put(2, origin+1); s.get(2, origin, origin+1) }, ExactReads},
+		"the origin, and then the old one":  {func(s *story) { s.get(1, origin, origin+1); s.get(1, 1, origin+2) }, ExactReads},
+		"the old one, and then the origin":  {func(s *story) { s.get(1, 1, origin+1); s.get(1, origin, origin+2) }, ExactReads},
+		"the old one before the loss":       {tell: func(s *story) { s.get(1, 1, 2); s.get(1, origin, origin+1) }},
 		"a conflict on a kept version":      {func(s *story) { conflict(s); s.get(1, 1, origin+1) }, Linearizable},
 		"a conflict from before the origin": {func(s *story) { conflict(s); s.get(1, 1, 2); s.get(1, origin, origin+1) }, Linearizable},
 	} {

@@ -14,6 +14,7 @@ type replica struct {
 	seenBy   *history.Op      // The last read that agreed.
 	known    history.Position // Up to where the value is certain.
 	floating []touch          // Not yet used to explain a change.
+	shown    shownVersion     // By the last read that gave one.
 }
 
 // replay walks a key's log in position order. A read must show the last write
@@ -58,8 +59,12 @@ func (r *run) replayRead(s *replica, t touch) {
 	version := t.item.Version
 	wrongVersion := version > t.at() || s.value == history.Absent ||
 		s.writer.fact != nil && s.writer.placed() && version != s.writer.least && !renames(version, s.writer.least)
-	if version != 0 && wrongVersion && t.Kind != history.Feed {
-		r.fail(ExactReads, proof{s.writerOp(), t.Op}, "key #%d showed the wrong version, %d", t.item.Slot, version)
+	if version != 0 && t.Kind != history.Feed {
+		shown := shownVersion{write: s.writerOp(), in: generationOf(t.at()), version: version}
+		if wrongVersion || shown.contradicts(s.shown) {
+			r.fail(ExactReads, proof{s.writerOp(), t.Op}, "key #%d showed the wrong version, %d", t.item.Slot, version)
+		}
+		s.shown = shown
 	}
 	s.seenBy, s.known = t.Op, t.at()
 }
