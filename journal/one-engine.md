@@ -39,17 +39,17 @@ A command on a collection was one function, which ran where the data is. A comma
 One key, through a gateway in the primary's region, from 200 connections that each wait for their reply. Six nodes in three regions, 60 to 120 ms apart, shared four cores with the load. The round trip limits that to about 2,900 a second.
 Each figure is successes a second in one run of 6 s. Counters had to equal the successes, and no old value could be returned twice.
 
-| Commands | 6e8a7280 | This gateway, nodes of 6e8a7280 | Level 5, two runs |
+| Commands | 6e8a7280 | This gateway, nodes of 6e8a7280 | Level 5, three runs |
 |---|---|---|---|
-| `MULTI`, `INCR`, `EXPIRE`, `EXEC` | 2,719 | 2,771 | 2,503 and 2,795 |
-| The same with `NX` | 3 | 2,777 | 2,577 and 2,737 |
-| `MULTI`, `SET NX EX`, `INCR`, `PTTL`, `EXEC` | 1 | 2,805 | 2,621 and 2,747 |
-| `EXPIRE GT` | 1 | 2,820 | 2,602 and 2,734 |
-| `MULTI`, `INCR`, `GET`, `EXEC` | 3 | 798 | 1,955 and 2,060 |
-| `GETSET` of 200 bytes | 6 | 218 | 2,687 and 2,781 |
-| `GETSET` of 10 KB | 6 | 25, and most were refused | 775 |
+| `MULTI`, `INCR`, `EXPIRE`, `EXEC` | 2,719 | 2,771 | 2,503 to 2,795 |
+| The same with `NX` | 3 | 2,777 | 2,577 to 2,737 |
+| `MULTI`, `SET NX EX`, `INCR`, `PTTL`, `EXEC` | 1 | 2,805 | 2,621 to 2,747 |
+| `EXPIRE GT` | 1 | 2,820 | 2,368 to 2,734 |
+| `MULTI`, `INCR`, `GET`, `EXEC` | 3 | 798 | 1,955 to 2,067 |
+| `GETSET` of 200 bytes | 6 | 218 and 223, once with 1% refused | 2,687 to 2,803 |
+| `GETSET` of 10 KB | 6 | 25, and most were refused | 770 and 775 |
 
-6e8a7280 refused nearly all of those below the first row, and its gateway does so with the new nodes too, at 6 a second. In two of its runs the counter differed from the successes. The load did not record whether those met `UNKNOWN`.
+6e8a7280 refused nearly all of those below the first row, and its gateway does so with the new nodes too, at 6 a second. In two of its runs the counter differed from the successes. The load did not record whether those met `UNKNOWN`, and a repeat of both made 6 a second with the right count.
 With regions 1 ms apart and 48 connections, `GETSET` of 10 KB made 95, 118 and 1,716 a second in the three settings.
 
 ## Wrong guesses
