@@ -60,19 +60,25 @@ func (h *Handshakes) AdmitsSpare() bool {
 }
 
 // Wait returns when a handshake may do its costly part. It is for clients that cannot be told to wait.
-// However many they are, they leave every other turn to a caller of Take.
-func (h *Handshakes) Wait(ctx context.Context) error {
+// However many they are, they leave every other turn to a caller of Take. One that has gone takes no turn.
+func (h *Handshakes) Wait(ctx context.Context, gone func() bool) error {
 	ctx, cancel := context.WithTimeout(ctx, longestHandshakeWait)
 	defer cancel()
 	select {
 	case h.untold <- struct{}{}:
 		defer func() { <-h.untold }()
-		if h.Take(ctx) {
+		if !gone() && h.Take(ctx) {
 			return nil
 		}
 	case <-ctx.Done():
 	}
 	return ErrTooManyHandshakes
+}
+
+// Outwait returns once the present callers of Wait have had their turns.
+func (h *Handshakes) Outwait() {
+	h.untold <- struct{}{}
+	<-h.untold
 }
 
 // Take waits for a turn, and reports false if ctx ends first.

@@ -12,7 +12,7 @@ import (
 func TestARecoveringNodeLetsFewClientsIn(t *testing.T) {
 	h, began := NewHandshakes(func() bool { return true }), time.Now()
 	for range runtime.NumCPU() + 1 {
-		if err := h.Wait(t.Context()); err != nil {
+		if err := h.Wait(t.Context(), func() bool { return false }); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -32,7 +32,7 @@ func TestClientsThatCannotBeToldToWaitLeaveTurnsToTheLine(t *testing.T) {
 	for range crowd {
 		started.Add(1)
 		all.Go(func() {
-			if started.Done(); h.Wait(t.Context()) == nil {
+			if started.Done(); h.Wait(t.Context(), func() bool { return false }) == nil {
 				admitted.Add(1)
 			}
 		})
@@ -68,5 +68,20 @@ func TestAMemberTakesFewSpareClientsOnlyWhileForwardersReachIt(t *testing.T) {
 		}
 		time.Sleep(forwardedFor)
 		wantAdmitted("with its forwarders cut off", crowd)
+	})
+}
+
+func TestAClientThatHasGoneTakesNoTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, began := NewHandshakes(func() bool { return false }), time.Now()
+		for range 1000 {
+			if h.Wait(t.Context(), func() bool { return true }) == nil {
+				t.Fatal("it was let in")
+			}
+		}
+		h.Outwait()
+		if time.Since(began) > 0 {
+			t.Errorf("the clients behind them waited %v", time.Since(began))
+		}
 	})
 }

@@ -32,6 +32,16 @@ const (
 	longestHandshakeWait = 2 * time.Second
 )
 
+// For port.go.
+const (
+	// longestQueueWait leaves a client with a short timeout most of it.
+	longestQueueWait = 50 * time.Millisecond
+	// A port stays crowded for crowdedFor after the last sign of it.
+	crowdedFor = time.Second
+	// An idle process wakes no sooner than shortestSleep, however short a time it asks for.
+	shortestSleep = time.Millisecond
+)
+
 // For lobby.go.
 const (
 	// LobbyGrace outlasts a handshake across the world.

@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -161,7 +160,7 @@ func (c *Credentials) StoreTLS(from Role) *tls.Config {
 // Listener puts TLS on a port for clients. One that does not start with TLS is
 // sent plainReply, which should say so in the port's protocol. Each handshake first
 // calls turn, which may wait or refuse.
-func (c *Credentials) Listener(l net.Listener, plainReply string, turn func(context.Context) error) net.Listener {
+func (c *Credentials) Listener(l net.Listener, plainReply string, turn func(*tls.ClientHelloInfo) error) net.Listener {
 	if c == nil {
 		return l
 	}
@@ -169,7 +168,7 @@ func (c *Credentials) Listener(l net.Listener, plainReply string, turn func(cont
 	if c.role == Gateway { // A crowd of Go clients comes at once when another gateway dies.
 		c.allowResuming(config)
 	}
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return nil, turn(hello.Context()) }
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return nil, turn(hello) }
 	return listener{l, config, plainReply}
 }
 

@@ -95,6 +95,8 @@ func bare(nc net.Conn) net.Conn {
 			nc = c.Conn
 		case batching:
 			nc = c.records.Conn
+		case *records:
+			nc = c.Conn
 		case *secureConn:
 			nc = c.Conn
 		case *faultyConn:

@@ -28,5 +28,8 @@ func (*Queue) Len() int { return 0 }
 // Await does nothing.
 func (*Queue) Await() {}
 
+// Limit does nothing.
+func (*Queue) Limit(int) {}
+
 // Close does nothing.
 func (*Queue) Close() error { return nil }

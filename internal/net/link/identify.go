@@ -29,7 +29,7 @@ func (m *Mesh) paceHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if m.options.Handshakes != nil && !hadTurn && !slices.Contains(hello.SupportedProtos, serverProtocol) && !socket.ended() {
 		m.door.lobby.Leave(socket.Conn, false)
 		defer m.door.lobby.Enter(m.ctx, socket.Conn)
-		if err := m.options.Handshakes.Wait(m.ctx); err != nil {
+		if err := m.options.Handshakes.Wait(m.ctx, socket.ended); err != nil {
 			return nil, err
 		}
 	}

@@ -54,6 +54,13 @@ func readable(fd uintptr) bool {
 	}
 }
 
+// Limit sets how many may wait. The kernel ignores further ones, whose clients try again after a second.
+func (q *Queue) Limit(connections int) {
+	if q != nil {
+		_ = q.raw.Control(func(fd uintptr) { _ = unix.Listen(int(fd), connections) }) // It fails only once it is closed.
+	}
+}
+
 // Close ends Await.
 func (q *Queue) Close() error {
 	if q == nil {

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -32,7 +31,7 @@ func recordsPair(t *testing.T) (server net.Conn, secure *tls.Conn) {
 	noError(t, err)
 	t.Cleanup(func() { _ = client.Close() })
 	server, err = BatchRecords(plain, func(l net.Listener) net.Listener {
-		return credentials.Listener(l, "", func(context.Context) error { return nil })
+		return credentials.Listener(l, "", func(*tls.ClientHelloInfo) error { return nil })
 	}).Accept()
 	noError(t, err)
 	server = Adopt(server)

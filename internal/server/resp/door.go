@@ -4,11 +4,12 @@ import (
 	"net"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/net/admit"
 	"github.com/cascade-kv/cascade/internal/net/link"
 )
 
 // A client can connect, write and hang up before the gateway has accepted it. So a write lets the
-// connections that are waiting get their seats first. If that takes too long it passes them, and
+// connections that are waiting get their seats first. If that takes too long, or the port is crowded, it passes them, and
 // those that have hung up by the time they get theirs may not write. TLS needs none of this,
 // since no command comes before the handshake.
 
@@ -17,6 +18,7 @@ type door struct {
 	net.Listener
 	of    *leavers
 	queue *link.Queue
+	pace  *admit.Port
 
 	inHand   int           // 1 from just before a connection leaves the queue, until the next Accept.
 	done     int           // Connections that have got a seat, or been turned away.
@@ -24,16 +26,15 @@ type door struct {
 	moved    chan struct{} // Nil unless someone waits.
 }
 
-func (v *leavers) newDoor(listener net.Listener) (net.Listener, error) {
-	queue, err := link.QueueOf(listener)
+func (v *leavers) newDoor(listener net.Listener, queue *link.Queue, pace *admit.Port) net.Listener {
 	if queue == nil {
-		return listener, err
+		return listener
 	}
-	d := &door{Listener: listener, of: v, queue: queue}
+	d := &door{Listener: listener, of: v, queue: queue, pace: pace}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.doors = append(v.doors, d)
-	return d, nil
+	return d
 }
 
 // Accept takes it that the caller has dealt with the last connection.
@@ -60,11 +61,6 @@ func (d *door) hold(inHand, done int) {
 	}
 }
 
-func (d *door) Close() error {
-	defer d.queue.Close()
-	return d.Listener.Close()
-}
-
 // waiting may count one connection twice.
 func (d *door) waiting() int { return d.inHand + d.queue.Len() }
 
@@ -77,7 +73,7 @@ func (v *leavers) lockBehindArrivals() {
 		var graceOver <-chan time.Time
 		end, late := d.done+d.waiting(), false
 		for ; d.done < end; end = min(end, d.done+d.waiting()) {
-			if late || d.passed() {
+			if late || d.passed() || d.pace.Crowded() {
 				d.passedTo = max(d.passedTo, end)
 				break
 			}

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"crypto/tls"
 	"net"
 
 	"github.com/cascade-kv/cascade/internal/net/admit"
@@ -15,7 +16,17 @@ func Secure(listener net.Listener, credentials *auth.Credentials, handshakes *ad
 	if credentials == nil {
 		return listener
 	}
-	return link.BatchRecords(listener, func(l net.Listener) net.Listener { return credentials.Listener(l, needsTLS, handshakes.Wait) })
+	turn := func(hello *tls.ClientHelloInfo) error {
+		return handshakes.Wait(hello.Context(), func() bool { return link.CallerOf(hello.Conn).Gone })
+	}
+	secured := link.BatchRecords(listener, func(l net.Listener) net.Listener { return credentials.Listener(l, needsTLS, turn) })
+	return secureListener{Listener: secured, tcp: listener, handshakes: handshakes}
+}
+
+type secureListener struct {
+	net.Listener
+	tcp        net.Listener
+	handshakes *admit.Handshakes
 }
 
 // Authorizer returns the Options.Authorize of a server with these credentials. It is the only check of a
