@@ -21,15 +21,15 @@ Read the replies before you close the sending half.
 
 **Tests.** `TestTheEndOfALongScriptOverTLSIsToldFromATimeout`, and `TestAScriptOverTLSOutlastsAStallAndAFailover`, which is expected to fail.
 
-## On the cluster port, a busy key is enough
+## On the cluster port, a busy key was enough
 
-`TestAScriptOverTLSWritesABusyKeyOnTheClusterPort` shows this case, and is expected to fail. No fix was tried.
+This case is fixed, and `TestAScriptOverTLSWritesABusyKeyOnTheClusterPort` guards it.
 
 **Found by** the tester of the fix for TLS hang-ups.
 
 **How it shows.** On a healthy cluster, scripts sent one `INCR` over TLS to the cluster port and closed their sending half, while another client wrote the key every few milliseconds. Of 674 scripts, 613 got `UNAVAILABLE the write was held up`.
 This is a regression: `c8817e44` refused none of 720. It is older than that fix, since `62e3bf9c` refused 613 of 682. None of 2,758 scripts failed in a run on keys that nobody else wrote.
 
-**Cause.** The error is that of a write which may have been given up, and so yields to later writes of its key. Why the cluster port takes this hang-up for such a one was not traced.
+**Cause.** The error is that of a write which may have been given up, and so yields to later writes of its key. On that port the handshake comes before the connection is served, so the hang-up could be there at the first look. The time of the first command was still zero then, and the script seemed to have waited for weeks.
 
-**What is left.** Telling a half-close from a timeout there as the Redis port does is left to try. It must not let a write that a cluster client has given up land late. Read the replies before you close.
+**Fix.** That time starts as the end of the handshake.
