@@ -101,7 +101,8 @@ func (s *Server) acceptOne(p *port) error {
 		_ = socket.Close() // Nobody waits for its end.
 		return nil
 	}
-	if rejecting := s.admit(socket, p); !rejecting {
+	rejecting := s.admit(socket, p)
+	if !rejecting {
 		s.undecided.Release(1)
 	}
 	// One that has hung up adds no lasting load. And the other nodes reach a cluster
