@@ -20,7 +20,7 @@ Each then came back, which kept the queue full. Under TLS the queue for handshak
 ## The options
 
 The plan was to refuse at once with `OVERLOADED` what could not finish in time. The table above says why that cannot work here. Refusing 5,000 clients every 150 ms takes the whole processor, and a refused client comes back sooner than one that has timed out.
-The server also cannot know what is in time: 4,000 clients with a timeout of 5 s are all served well, at 400 ms each.
+The server also cannot know what is in time: 4,000 clients with a timeout of 5 s are all served, though each request takes about 250 ms.
 
 Each row is one run of 8 s with 5,000 clients, and the gateway on a processor of its own. The machine was shared, and its speed varied by half, so each is a share of what 500 clients got just before.
 
@@ -58,6 +58,9 @@ Old and new ran alternately, three times each, with the data in memory: `go test
 | Follower, TLS | 6,028; 4,041; 6,375 | 0; 0; 0 | 9,303; 12,007; 11,446 | 9,286; 8,212; 6,233 |
 
 Under TLS the rate climbs for some seconds, since clients get in at 250 a second at most.
+
+With the servers on two processors, the old gateway kept 42% of its rate under 5,000 clients, and the new one 75% and 108%. Under 8,000 the old one kept 26% and 31%, and the new one 13 to 52% in four runs.
+Those last runs show little, since the clients' own two processors were full, and whole waves of them timed out when they stalled. But the profile then had 9% in each write's walk over all connections that have hung up, which is left to shorten.
 
 ## What it costs
 
