@@ -20,13 +20,29 @@ func (s *Store) InMemory() replica.Rows { return &s.inMemory }
 
 // Lookup returns a key's row.
 func (r *Rows) Lookup(id shard.ID, key []byte) (shard.Row, error) {
-	arena := Arena{MemoryOnly: r.memoryOnly}
+	if r.memoryOnly {
+		return r.store.cachedRow(id, key)
+	}
+	var arena Arena
 	var one [1]shard.Row
 	rows, _, err := r.store.Get(id, [][]byte{key}, one[:0], &arena)
 	if err != nil {
 		return shard.Row{}, err
 	}
 	return rows[0], nil
+}
+
+// cachedRow does not search the files, not even in the page cache. Preload has done that, and a second miss would cost as much again.
+func (s *Store) cachedRow(id shard.ID, key []byte) (shard.Row, error) {
+	sh, row := s.shard(id), shard.Row{Key: key}
+	var arena Arena
+	sh.mu.RLock()
+	s.fromMemory(sh, &row, &arena)
+	sh.mu.RUnlock()
+	if row.Version == onDisk {
+		return shard.Row{}, ErrOnDisk
+	}
+	return row, nil
 }
 
 // headlessViews never reset their arenas, so the bytes that they have given stay valid.
