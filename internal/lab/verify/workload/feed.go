@@ -105,7 +105,14 @@ func (r *Recorder) addEvent(op *history.Op, event cascade.Event, wholeShard bool
 		if err != nil {
 			return err
 		}
-		items = slices.DeleteFunc(items, func(earlier history.Item) bool { return earlier.Slot == slot })
+		sameKey := func(earlier history.Item) bool { return earlier.Slot == slot }
+		if change.Kind == cascade.ExpiryChanged { // The workload changes a lifetime only in the write that puts the value.
+			if !slices.ContainsFunc(items, sameKey) {
+				return malformed("the lifetime of %s changed at %d without a put", change.Key, at)
+			}
+			continue
+		}
+		items = slices.DeleteFunc(items, sameKey)
 		items = append(items, saw(change.Key, slot, change.Value, change.Kind == cascade.KeyPut, at))
 	}
 	op.Items = append(op.Items, items...)
@@ -131,7 +138,9 @@ func (d *respDriver) watch(ctx context.Context, feed cascade.Feed) events {
 	}
 }
 
-var changeKinds = map[string]cascade.ChangeKind{"set": cascade.KeyPut, "del": cascade.KeyDeleted, "deltag": cascade.TagDeleted}
+var changeKinds = map[string]cascade.ChangeKind{
+	"set": cascade.KeyPut, "del": cascade.KeyDeleted, "deltag": cascade.TagDeleted, "expire": cascade.ExpiryChanged,
+}
 
 // changes reads one page of a feed, and moves the feed past it.
 func (d *respDriver) changes(ctx context.Context, feed *cascade.Feed) (page []cascade.Event, err error) {
