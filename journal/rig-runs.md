@@ -212,3 +212,11 @@ At `6e8a7280`, writes never came back after a loss of all power, and one machine
 
 Build 94c3a64c, with 60,000 users, for 170 s. None of 49 million answers was wrong. The primary's machine was 90 to 94% busy, and [the table](where-the-time-goes.md#before-the-redesign-of-overload) has the figures.
 **Writes did not fall to zero this time,** but took 26 s to become prompt after the one power loss, and 36,494 failed. The wait for a turn reached the 4 s at which links begin to break, and the backlog then just cleared.
+
+## Questions: credits, and one claim for a cohort
+
+One machine shows neither the packets' cost nor a real loss of power, and earlier designs passed there and failed here.
+
+1. With members' machines at least 80% busy, is the write gap at most 2 s when a secondary pauses or the primary loses power, with every read served?
+2. After each of three losses of all power, are writes back within 10 s, and are 99% of reads and writes in time from 15 s, with no snapshot?
+3. At three and ten times what the primary can take, is 90% of that confirmed in time, and the rest refused within a second, with no change of role?
