@@ -44,6 +44,7 @@ folder, dev brings the same cluster back.`,
 	addShapeFlags(cmd, &o)
 	f.IntVar(&o.Controls, "controls", 0, "members of the control store (default 1)")
 	f.IntVar(&o.BasePort, "base-port", 0, "first of 4*nodes+16 ports (default 7000)")
+	f.Var((*logTime)(&o.KeepLog), "keep-log", keepLogHelp)
 	f.BoolVar(&demo, "demo", false, "show the cluster working under traffic once it is ready")
 	return cmd
 }

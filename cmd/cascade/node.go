@@ -56,6 +56,7 @@ that is still reading the replies to a pipeline with writes another twenty.`,
 	f.StringSliceVar(&o.Control, "control", []string{control.DefaultListen}, controlHelp)
 	f.Var((*byteSize)(&o.Memory), "memory", memoryHelp)
 	f.Var((*eraseTime)(&o.EraseWithin), "erase-within", eraseHelp)
+	f.Var((*logTime)(&o.KeepLog), "keep-log", keepLogHelp)
 	f.StringVar(&o.WAN, "wan", "", wanHelp)
 	f.StringVar(&o.Faults, "faults", "", "for tests: inject the faults that this `file` lists")
 	return cmd

@@ -43,6 +43,7 @@ on base-port + 16 + 4i, and on the next two ports for RESP and HTTP.`,
 	f.Var((*byteSize)(&m.Memory), "memory", memoryHelp)
 	f.BoolVar(&m.RESPReadOnly, "resp-readonly", false, respReadOnlyHelp)
 	f.Var((*eraseTime)(&m.EraseWithin), "erase-within", eraseHelp)
+	f.Var((*logTime)(&m.KeepLog), "keep-log", keepLogHelp)
 	f.StringVar(&m.WAN, "wan", "", wanHelp)
 	return cmd
 }

@@ -84,7 +84,7 @@ func (c *Cluster) describe(o Options, s settings) {
 		}
 		c.Controls = append(c.Controls, p)
 	}
-	machine := Machine{Binary: o.Binary, Dir: c.Dir, Bind: loopback, Control: c.ControlAddrs, Memory: cmp.Or(s.Memory, memoryShare(s.Spec.Nodes)), WAN: c.WAN, Credentials: c.Credentials.Dir()}
+	machine := Machine{Binary: o.Binary, Dir: c.Dir, Bind: loopback, Control: c.ControlAddrs, Memory: cmp.Or(s.Memory, memoryShare(s.Spec.Nodes)), KeepLog: o.KeepLog, WAN: c.WAN, Credentials: c.Credentials.Dir()}
 	for i := range s.Spec.Nodes + o.Spares {
 		id := fmt.Sprint("n", i)
 		machine.Host, machine.Region = id, s.region(i)
@@ -113,6 +113,9 @@ func (m Machine) node(id string, ports portRange, index int) *Node {
 	}
 	if m.EraseWithin != 0 {
 		n.flags("erase-within", m.EraseWithin.String())
+	}
+	if m.KeepLog != 0 {
+		n.flags("keep-log", m.KeepLog.String())
 	}
 	if m.Memory != 0 {
 		n.flags("memory", strconv.FormatInt(m.Memory, 10))

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -45,8 +46,9 @@ type Options struct {
 	// DefaultPort, and without that a range that is free.
 	BasePort    int
 	DefaultPort int
-	Memory      int64 // Bytes for each node. Zero is the node's own default.
-	Spares      int   // Further nodes, which only Cluster.Grow starts. The folder does not remember them.
+	Memory      int64         // Bytes for each node. Zero is the node's own default.
+	KeepLog     time.Duration // Each node's --keep-log, for this run. Zero is the default.
+	Spares      int           // Further nodes, which only Cluster.Grow starts. The folder does not remember them.
 	// GatewaysPerRegion is one for "cascade dev". Most tests need none. The folder does not remember it.
 	GatewaysPerRegion int
 	// Faults gives each node a rules file, for Node.SetFaults. It gains only the means to break a node, so it

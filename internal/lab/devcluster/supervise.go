@@ -48,6 +48,7 @@ type Machine struct {
 	WAN           string
 	RESPReadOnly  bool
 	EraseWithin   time.Duration
+	KeepLog       time.Duration
 	Credentials   string // The nodes' folder. Empty is allowed only on loopback.
 }
 

@@ -49,7 +49,7 @@ func (n *node) watchDisk(ctx context.Context) {
 			disk.Stalled = behind
 		}
 		if disk.Bytes != 0 {
-			n.log.Fit(disk.Free)
+			n.log.Fit(disk.Free, disk.Reserve)
 		}
 		n.diskStatus.Store(&disk)
 		n.engine.step(func(c *core.Core) {

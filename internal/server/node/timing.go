@@ -33,6 +33,8 @@ const (
 
 // For expunge.go.
 const (
+	// DefaultKeepLog is that of Options.KeepLog.
+	DefaultKeepLog = 15 * time.Minute
 	// DefaultEraseWithin is that of Options.EraseWithin.
 	DefaultEraseWithin = 7 * 24 * time.Hour
 	// MinEraseWithin is the shortest that can be kept. A write's reply may hold deleted data, and stays for three

@@ -20,11 +20,11 @@ func TestTheLogGivesSpaceBackToAFillingDisk(t *testing.T) {
 	}
 	grow()
 	before := o.size()
-	o.Fit(0)
+	o.Fit(0, 0)
 	o.await("the log to shrink", func() bool { return o.size() < before })
 	grow() // Its last segments were made for a larger budget.
 	o.await("the least budget", func() bool { return o.size() <= minBudget })
-	o.Fit(freeShare * DefaultBudget)
+	o.Fit(freeShare*DefaultBudget, 0)
 	if grow(); o.size() < 4*minBudget {
 		t.Fatalf("with room again, the log keeps only %d bytes", o.size())
 	}

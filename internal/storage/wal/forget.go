@@ -45,8 +45,9 @@ func (l *Log) Forget(ctx context.Context, upTo replica.Mark) error {
 		return nil // The mark is of a log that has been lost since.
 	}
 	l.unwanted.Store(uint64(upTo))
-	for l.unwantedEnd() != 0 {
+	for l.unwantedEnd() != 0 || slices.ContainsFunc(l.store.listRetired(), func(g segment) bool { return l.forgets(g.first) }) {
 		l.chores.send()
+		l.retention.changed.send()
 		if err := clock.Sleep(ctx, trimRetry/10); err != nil {
 			return err
 		}
@@ -62,6 +63,9 @@ func (l *Log) FirstAfter(id shard.ID, seal replica.Mark) shard.Position {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	x := l.index(id)
+	if i := slices.IndexFunc(x.retired, func(r run) bool { return r.catalog.first.address() >= address(seal) }); i >= 0 {
+		return x.retired[i].base.Position + 1
+	}
 	i := slices.IndexFunc(x.places, func(p place) bool { return p.end() > address(seal) })
 	if i < 0 {
 		return 0

@@ -3,6 +3,7 @@ package wal
 import (
 	"bytes"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -43,6 +44,7 @@ type owner struct {
 	news    signal
 
 	summaryBytes int64
+	keep         time.Duration
 
 	mu        sync.Mutex
 	durable   map[shard.ID]shard.Position
@@ -65,7 +67,7 @@ func (o *owner) change(f func()) {
 
 func (o *owner) options(fs vfs.FS, budget int64) Options {
 	return Options{
-		FS: fs, Dir: testDir, Cluster: testCluster, Budget: budget, summaryBytes: o.summaryBytes,
+		FS: fs, Dir: testDir, Cluster: testCluster, Budget: budget, Keep: o.keep, summaryBytes: o.summaryBytes,
 		Durable: func(id shard.ID) (p shard.Position) {
 			o.change(func() { p = o.durable[id] })
 			return p
@@ -83,6 +85,11 @@ func (o *owner) open(fs vfs.FS, budget int64) *owner {
 	o.change(func() { o.mark = 0 })
 	o.Log, err = Open(o.options(fs, budget))
 	must(o.t, err)
+	for unread := true; unread; runtime.Gosched() {
+		o.retention.mu.Lock()
+		unread = o.retention.unread != nil
+		o.retention.mu.Unlock()
+	}
 	return o
 }
 

@@ -44,6 +44,7 @@ type index struct {
 	// addresses rise with positions.
 	lastMoved shard.Position
 	holds     []hold
+	retired   []run // The entries up to Base that can still be read, in order and with no gap.
 }
 
 // indexes is by shard, with nil for one that the log has never held.
@@ -128,13 +129,17 @@ func (x *index) hold(after shard.Position, until time.Time) {
 	}
 }
 
-// floor returns the highest position that Base may rise to.
-func (x *index) floor(durable shard.Position) shard.Position {
-	floor := min(durable, x.Last.Position)
+// heldFrom returns the position after which entries are held, or a limit if that is lower.
+func (x *index) heldFrom(limit shard.Position) shard.Position {
 	for _, h := range x.holds {
 		if time.Now().Before(h.until) {
-			floor = min(floor, h.after)
+			limit = min(limit, h.after)
 		}
 	}
-	return max(floor, x.Base.Position)
+	return limit
+}
+
+// floor returns the highest position that Base may rise to.
+func (x *index) floor(durable shard.Position) shard.Position {
+	return max(x.heldFrom(min(durable, x.Last.Position)), x.Base.Position)
 }

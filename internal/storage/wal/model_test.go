@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -171,15 +172,19 @@ func (m *machine) crash(t *rapid.T) {
 	m.states, m.marks = []model{m.states[oldest+i]}, []replica.Mark{0}
 }
 
-func TestAgainstModel(t *testing.T) { checkAgainstModel(t, defaultSummaryBytes) }
+func TestAgainstModel(t *testing.T) { checkAgainstModel(t, defaultSummaryBytes, 0) }
 
-func TestSummariesAgainstModel(t *testing.T) { checkAgainstModel(t, minSegmentBytes/2) }
+func TestSummariesAgainstModel(t *testing.T) { checkAgainstModel(t, minSegmentBytes/2, 0) }
 
-func checkAgainstModel(t *testing.T, summaryBytes int64) {
+func TestRetiredSegmentsAgainstModel(t *testing.T) {
+	checkAgainstModel(t, minSegmentBytes/2, time.Hour)
+}
+
+func checkAgainstModel(t *testing.T, summaryBytes int64, keep time.Duration) {
 	trimmed, moved := false, false
 	rapid.Check(t, func(t *rapid.T) {
 		m := &machine{owner: newOwner(t), states: []model{{}}, marks: []replica.Mark{0}}
-		m.summaryBytes = summaryBytes
+		m.summaryBytes, m.keep = summaryBytes, keep
 		m.start(vfs.NewCrashableMem())
 		defer func() { m.Close() }()
 		t.Repeat(map[string]func(*rapid.T){

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -30,6 +31,8 @@ func Open(opts Options) (*Log, error) {
 		late: map[excerptStart]*excerpt{},
 	}
 	l.lazy.Stop()
+	l.retention.changed = make(signal, 1)
+	l.retention.room.Store(math.MaxInt64)
 	l.store.budget.Store(opts.Budget)
 	if err := l.recover(); err != nil {
 		l.lazy.Stop()
@@ -39,6 +42,7 @@ func Open(opts Options) (*Log, error) {
 	l.chores.send()
 	l.goroutines.Go(l.write)
 	l.goroutines.Go(l.keep)
+	l.goroutines.Go(l.expire)
 	return l, nil
 }
 
@@ -49,6 +53,9 @@ type recovery struct {
 	headless  bool
 	leftovers []string // Files that a crash kept from being finished or removed.
 	damage    error    // The first sign that synced records may be lost.
+
+	retired  []segment
+	catalogs []*catalog
 
 	summaryFiles []string
 	summaries    []address    // Where those end that are in use.
@@ -89,6 +96,7 @@ func (l *Log) recover() error {
 			return fmt.Errorf("%w, and was left as it is: %w", r.damage, err)
 		}
 	}
+	l.adoptRetired(r)
 	if err := r.tidy(); err != nil {
 		return err
 	}
@@ -100,6 +108,21 @@ func (l *Log) recover() error {
 		return err
 	}
 	return l.store.reach(r.tail, true)
+}
+
+// adoptRetired takes over the retired segments and their catalogs, and reads none of them. After damage they are leftovers.
+func (l *Log) adoptRetired(r *recovery) {
+	if r.damage == nil && len(r.catalogs) > 0 {
+		l.store.retired, l.retention.catalogs, l.retention.unread = r.retired, r.catalogs, r.catalogs
+		l.catalogNumber = r.catalogs[len(r.catalogs)-1].number
+		return
+	}
+	for _, g := range r.retired {
+		r.leftovers = append(r.leftovers, segmentName(g.first))
+	}
+	for _, c := range r.catalogs {
+		r.leftovers = append(r.leftovers, c.name())
+	}
 }
 
 // origin is where a survey begins.
@@ -156,12 +179,20 @@ func (r *recovery) openFiles() error {
 	}
 	for _, name := range names {
 		first, isSegment := parseSegmentName(name)
+		catalog, isCatalog := parseCatalogName(name)
 		switch {
 		case isSegment && first >= r.head.first:
 			if err := r.openSegment(first); err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}
-		case isSegment || strings.HasSuffix(name, durable.DraftSuffix):
+		case isSegment:
+			if count := len(r.retired); count > 0 {
+				r.retired[count-1].end = first
+			}
+			r.retired = append(r.retired, segment{first: first, end: r.head.first})
+		case isCatalog:
+			r.catalogs = append(r.catalogs, catalog)
+		case strings.HasSuffix(name, durable.DraftSuffix):
 			r.leftovers = append(r.leftovers, name)
 		case strings.HasSuffix(name, summarySuffix):
 			r.summaryFiles = append(r.summaryFiles, name)

@@ -7,6 +7,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
+// excerptRuns bounds the files that are opened for one excerpt of a shard that is seldom written.
+const excerptRuns = 16
+
 // excerpt is some consecutive entries of a shard, read ahead of their use.
 type excerpt struct {
 	id      shard.ID
@@ -33,6 +36,24 @@ func (e *excerpt) bytesOf(id shard.ID, s slot) []byte {
 		return e.entries[i].bytes
 	}
 	return nil
+}
+
+// retired returns copies of the entries from a position on, as far as the excerpt has them from this very catalog.
+func (e *excerpt) retired(id shard.ID, c *catalog, from, to shard.Position, maxBytes int) []fetch {
+	if e == nil || e.id != id || len(e.entries) == 0 {
+		return nil
+	}
+	first := from - e.entries[0].position
+	var places []place
+	for i := first; i < shard.Position(len(e.entries)) && e.entries[i].catalog == c && e.entries[i].position <= to; i++ {
+		places = append(places, e.entries[i].place)
+	}
+	fetches := newFetches(places, from, maxBytes)
+	for i := range fetches {
+		copy(fetches[i].bytes, e.entries[first+shard.Position(i)].bytes)
+		fetches[i].catalog = c
+	}
+	return fetches
 }
 
 type excerptStart struct {
@@ -64,20 +85,29 @@ func (l *Log) Prepare(id shard.ID, after, to shard.Position, maxBytes int) shard
 	return min(to, e.entries[len(e.entries)-1].position)
 }
 
-// readAhead starts to read an excerpt, and gives it a moment.
+// readAhead starts to read an excerpt. It gives it a moment, unless it is of retired entries: the page cache
+// seldom has those, and minutes of them would keep the caller waiting for the device at every step.
 func (l *Log) readAhead(start excerptStart, to shard.Position, maxBytes int) *excerpt {
+	l.mu.Lock()
+	x := l.index(start.id)
+	retired := start.after <= x.Base.Position && start.after >= x.oldest().Position && len(x.retired) > 0
+	hasPoint := start.after > x.oldest().Position && start.after <= x.Last.Position
+	l.mu.Unlock()
 	e := &excerpt{id: start.id, done: make(chan struct{})}
 	go func() {
 		defer close(e.done)
-		l.mu.Lock()
-		x, from := l.index(start.id), start.after+1
-		if start.after > x.Base.Position && start.after <= x.Last.Position {
-			from, maxBytes = start.after, maxBytes+int(x.after(start.after - 1)[0].size)
+		var point []fetch
+		if hasPoint {
+			point, _ = l.fetch(start.id, start.after, start.after, 1, 1)
 		}
-		l.mu.Unlock()
-		e.entries, _ = l.fetch(start.id, from, to, maxBytes)
+		if rest, err := l.fetch(start.id, start.after+1, to, maxBytes, excerptRuns); err == nil {
+			e.entries = append(point, rest...)
+		}
 		e.doneAt = time.Now()
 	}()
+	if retired {
+		return e
+	}
 	for _, other := range l.late {
 		if !other.isDone() {
 			return e

@@ -1,7 +1,9 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
+	"math"
 
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -14,13 +16,14 @@ const maxSkip = 4 << 10
 // fetch is an entry being read.
 type fetch struct {
 	slot
-	bytes []byte
+	bytes   []byte
+	catalog *catalog // Nil unless the entry is retired.
 }
 
 // Read returns the shard's entries from position from up to position to. It
 // stops after the entry that reaches maxBytes. The entries are the caller's.
 func (l *Log) Read(id shard.ID, from, to shard.Position, maxBytes int) ([]shard.Entry, error) {
-	fetches, err := l.fetch(id, from, to, maxBytes)
+	fetches, err := l.fetch(id, from, to, maxBytes, math.MaxInt)
 	if err != nil || len(fetches) == 0 {
 		return nil, err
 	}
@@ -34,8 +37,32 @@ func (l *Log) Read(id shard.ID, from, to shard.Position, maxBytes int) ([]shard.
 	return entries, nil
 }
 
-// fetch is Read without the parsing.
-func (l *Log) fetch(id shard.ID, from, to shard.Position, maxBytes int) ([]fetch, error) {
+// fetch is Read without the parsing. It may stop sooner, after some retired runs.
+func (l *Log) fetch(id shard.ID, from, to shard.Position, maxBytes, maxRuns int) (all []fetch, err error) {
+	for range maxRuns {
+		more, err := l.fetchIndexed(id, from, to, maxBytes)
+		if !errors.Is(err, replica.ErrTrimmed) {
+			if all == nil {
+				return more, err
+			}
+			return append(all, more...), err
+		}
+		if more, err = l.fetchRetired(id, from, to, maxBytes); err != nil {
+			return nil, err
+		}
+		for _, f := range more {
+			maxBytes -= len(f.bytes)
+		}
+		all, from = append(all, more...), from+shard.Position(len(more))
+		if from > to || maxBytes <= 0 {
+			break
+		}
+	}
+	return all, nil
+}
+
+// fetchIndexed is fetch for the entries that are not retired.
+func (l *Log) fetchIndexed(id shard.ID, from, to shard.Position, maxBytes int) ([]fetch, error) {
 	l.store.inUse.RLock()
 	defer l.store.inUse.RUnlock()
 	fetches, onDisk, err := l.locate(id, from, to, maxBytes)
@@ -60,18 +87,10 @@ func (l *Log) locate(id shard.ID, from, to shard.Position, maxBytes int) (all, o
 	if to = min(to, x.Last.Position); from > to {
 		return nil, nil, nil
 	}
-	places, total := x.after(from - 1)[:to-from+1], 0
-	for i, p := range places {
-		if total += int(p.size); total >= maxBytes {
-			places = places[:i+1]
-			break
-		}
-	}
-	arena, open := make([]byte, total), len(l.store.list()) > 0
-	all = make([]fetch, len(places))
-	for i, p := range places {
-		all[i] = fetch{slot{from + shard.Position(i), p}, arena[:p.size:p.size]}
-		arena = arena[p.size:]
+	all = newFetches(x.after(from - 1)[:to-from+1], from, maxBytes)
+	open := len(l.store.list()) > 0
+	for i := range all {
+		p := all[i].place
 		switch {
 		case open && copy(all[i].bytes, l.prepared.Load().bytesOf(id, all[i].slot)) > 0:
 		case copy(all[i].bytes, l.preloaded.slice(p)) > 0:
@@ -86,6 +105,23 @@ func (l *Log) locate(id shard.ID, from, to shard.Position, maxBytes int) (all, o
 	return all, onDisk, nil
 }
 
+// newFetches makes room for the entries at some places, up to the one that reaches maxBytes.
+func newFetches(places []place, from shard.Position, maxBytes int) []fetch {
+	total := 0
+	for i, p := range places {
+		if total += int(p.size); total >= maxBytes {
+			places = places[:i+1]
+			break
+		}
+	}
+	arena, fetches := make([]byte, total), make([]fetch, len(places))
+	for i, p := range places {
+		fetches[i] = fetch{slot: slot{from + shard.Position(i), p}, bytes: arena[:p.size:p.size]}
+		arena = arena[p.size:]
+	}
+	return fetches
+}
+
 func (s *store) parse(f fetch) (shard.Entry, error) {
 	e, err := shard.ParseEntry(f.bytes)
 	if err != nil || e.Position != f.position {
@@ -97,7 +133,7 @@ func (s *store) parse(f fetch) (shard.Entry, error) {
 
 // entry reads one synced entry. The caller keeps its segment from being dropped.
 func (s *store) entry(at slot) (shard.Entry, error) {
-	f := fetch{at, make([]byte, at.place.size)}
+	f := fetch{slot: at, bytes: make([]byte, at.place.size)}
 	if err := s.load([]fetch{f}); err != nil {
 		return shard.Entry{}, err
 	}

@@ -38,7 +38,7 @@ func (l *Log) repair(r *recovery) error {
 	if _, err := l.flush(); err != nil {
 		return err
 	}
-	return l.store.drop(first)
+	return errors.Join(l.store.drop(first), l.store.removeRetired(first))
 }
 
 // salvage returns the shard's furthest run of entries that the hash chain proves

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"encoding/binary"
 	"fmt"
 	"hash/crc32"
 
@@ -40,11 +39,7 @@ func (s *summary) lastSector() sectorNumber { return (s.to - 1).sector() }
 
 func (s *summary) encode() []byte {
 	b := make([]byte, crc32.Size)
-	put := func(numbers ...int64) {
-		for _, n := range numbers {
-			b = binary.AppendVarint(b, n)
-		}
-	}
+	put := func(numbers ...int64) { b = appendVarints(b, numbers...) }
 	put(summaryFormat, int64(s.salt), int64(s.from), int64(s.to), int64(s.anchor))
 	for _, x := range s.shards {
 		put(int64(x.id), int64(x.base.Position), int64(x.base.Epoch), int64(x.base.Hash))
@@ -55,40 +50,32 @@ func (s *summary) encode() []byte {
 			prev = at
 		}
 	}
-	binary.LittleEndian.PutUint32(b, crc32.Checksum(b[crc32.Size:], castagnoli))
-	return b
+	return seal(b)
 }
 
 // decodeSummary returns nil for anything but a whole summary of this format.
 func decodeSummary(b []byte) *summary {
-	if len(b) < crc32.Size || binary.LittleEndian.Uint32(b) != crc32.Checksum(b[crc32.Size:], castagnoli) {
-		return nil
-	}
-	b, whole := b[crc32.Size:], true
-	next := func() int64 {
-		n, length := binary.Varint(b)
-		b, whole = b[max(length, 0):], whole && length > 0
-		return n
-	}
+	in := unseal(b)
+	next := in.next
 	if next() != summaryFormat {
 		return nil
 	}
 	s := &summary{salt: salt(next()), from: address(next()), to: address(next()), anchor: uint32(next())}
-	for whole && len(b) > 0 {
+	for in.more() {
 		x := shardSummary{
-			id: shard.ID(next()), base: shard.Point{Position: shard.Position(next()), Epoch: shard.Epoch(next()), Hash: shard.Hash(next())},
+			id: shard.ID(next()), base: in.point(),
 			last: shard.Position(next()), committed: shard.Position(next()), lastMoved: shard.Position(next()),
 		}
-		x.slots = make([]slot, min(uint64(next()), uint64(len(b))))
+		x.slots = make([]slot, min(uint64(next()), uint64(len(in.rest))))
 		var prev slot
 		for i := range x.slots {
 			prev = slot{prev.position + shard.Position(next()), placeAt(prev.place.end()+address(next()), int(next()))}
 			x.slots[i] = prev
-			whole = whole && prev.place.start() < s.to && prev.place.end() <= s.to
+			in.whole = in.whole && prev.place.start() < s.to && prev.place.end() <= s.to
 		}
 		s.shards = append(s.shards, x)
 	}
-	if !whole || s.from >= s.to {
+	if !in.whole || s.from >= s.to {
 		return nil
 	}
 	return s

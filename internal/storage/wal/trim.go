@@ -17,11 +17,15 @@ const (
 	retireGain = 3
 )
 
-// Fit lowers the budget to suit the free space on the disk, or raises it again.
-func (l *Log) Fit(freeBytes int64) {
+// Fit makes the log suit the free space on its disk, of which a reserve must stay free.
+func (l *Log) Fit(freeBytes, reserveBytes int64) {
 	budget := min(l.opts.Budget, max(freeBytes/freeShare, minBudget))
 	if l.store.budget.Swap(budget) > budget && l.store.overBudget() {
 		l.chores.send()
+	}
+	room := max(freeBytes-reserveBytes, 0) / retiredShare
+	if l.retention.room.Swap(room) > room {
+		l.retention.changed.send()
 	}
 }
 
@@ -99,11 +103,18 @@ func (l *Log) worthRetiring() (end sectorNumber) {
 type clearance struct {
 	id      shard.ID
 	durable shard.Position
-	base    slot   // The last entry to trim, if any.
-	moves   []slot // The entries to copy forward.
+	oldBase shard.Point
+	trimmed []place     // Of the entries after oldBase that can go.
+	newBase shard.Point // The last of them, once it has been read.
+	moves   []slot      // The entries to copy forward.
 }
 
-// retire removes the segments up to a sector. All that is still needed from them is first
+// lastTrimmed needs some trimmed entries.
+func (c clearance) lastTrimmed() slot {
+	return slot{c.oldBase.Position + shard.Position(len(c.trimmed)), c.trimmed[len(c.trimmed)-1]}
+}
+
+// retire takes the segments up to a sector out of the budget. All that is still needed from them is first
 // written again and synced, so a crash at any point loses nothing.
 func (l *Log) retire(upTo sectorNumber) error {
 	limit := upTo.address()
@@ -115,9 +126,14 @@ func (l *Log) retire(upTo sectorNumber) error {
 			return errPinned
 		}
 	}
+	if err := l.trim(plans, upTo); err != nil {
+		return err
+	}
 	for _, c := range plans {
-		if err := l.clear(c); err != nil {
-			return err
+		for _, s := range c.moves {
+			if err := l.copyForward(c.id, s); err != nil {
+				return err
+			}
 		}
 	}
 	end, free := l.restate(limit)
@@ -127,7 +143,12 @@ func (l *Log) retire(upTo sectorNumber) error {
 	if err := l.awaitSync(end); err != nil {
 		return err
 	}
-	return l.store.drop(upTo)
+	if err := l.store.drop(upTo); err != nil {
+		return err
+	}
+	_, err := l.prune()
+	l.retention.changed.send()
+	return err
 }
 
 func (l *Log) plan(limit address) []clearance {
@@ -136,14 +157,15 @@ func (l *Log) plan(limit address) []clearance {
 		c := clearance{id: id, durable: l.opts.Durable(id)}
 		l.mu.Lock()
 		x := l.shards[id]
-		floor := x.floor(c.durable)
+		floor, last := x.floor(c.durable), x.Base.Position
 		x.below(limit, func(s slot) {
 			if s.position <= floor {
-				c.base = s
+				last = s.position
 			} else {
 				c.moves = append(c.moves, s)
 			}
 		})
+		c.oldBase, c.trimmed = x.Base, slices.Clone(x.places[:last-x.Base.Position])
 		l.mu.Unlock()
 		plans = append(plans, c)
 	}
@@ -162,22 +184,37 @@ func (l *Log) neededBytes(plans []clearance) (total int64) {
 	return total
 }
 
-// clear carries out a plan, except where the shard has changed since.
-func (l *Log) clear(c clearance) error {
-	if c.base.position != 0 {
-		base, err := l.store.entry(c.base)
+// trim takes the plans' entries out of the index, except where the shard has changed since. A catalog may take them over.
+func (l *Log) trim(plans []clearance, upTo sectorNumber) error {
+	trims := slices.DeleteFunc(slices.Clone(plans), func(c clearance) bool { return len(c.trimmed) == 0 })
+	for i, c := range trims {
+		last, err := l.store.entry(c.lastTrimmed())
 		if err != nil {
 			return err
 		}
-		l.mu.Lock()
-		if x := l.shards[c.id]; x.has(c.base) && base.Position <= x.floor(c.durable) {
-			x.trim(base.Point)
-		}
-		l.mu.Unlock()
+		trims[i].newBase = last.Point
 	}
-	for _, s := range c.moves {
-		if err := l.copyForward(c.id, s); err != nil {
-			return err
+	rows, err := l.writeCatalog(trims, upTo)
+	if err != nil {
+		return err
+	}
+	l.retention.mu.Lock()
+	defer l.retention.mu.Unlock()
+	if rows != nil {
+		l.retention.catalogs = append(l.retention.catalogs, rows[0].catalog)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i, c := range trims {
+		x := l.shards[c.id]
+		if !x.has(c.lastTrimmed()) || c.newBase.Position > x.floor(c.durable) {
+			continue
+		}
+		x.trim(c.newBase)
+		if rows != nil {
+			x.retired = append(x.retired, rows[i].run)
+		} else {
+			x.retired = nil
 		}
 	}
 	return nil
