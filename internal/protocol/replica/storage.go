@@ -24,7 +24,7 @@ var ErrTrimmed = errors.New("the log no longer holds that position")
 // Records become durable in the order in which they were added.
 type Log interface {
 	// Extent returns what the log holds. Trimming may raise Base at any time,
-	// but never above what the State has made durable.
+	// but never above what the State has made durable. Just after a start, Base may also fall.
 	Extent(id shard.ID) Extent
 	// Append adds entries with consecutive positions, the first from Base+1 to
 	// Last+1. They replace everything from that position on (a cut, T7).
