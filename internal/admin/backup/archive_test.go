@@ -175,7 +175,7 @@ func testArchiveDamageIsRefused(t *testing.T, dir string) {
 
 func TestAGapStartsANewBaseAndRaisesAnAlert(t *testing.T) {
 	t.Parallel()
-	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1})
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1, KeepLog: time.Second})
 	c, o, rows := connect(t, cluster, ""), operator{t: t, dest: t.TempDir()}, table{}
 	archiver := o.follow(cluster)
 	writeRound(t, c, rows, 0)

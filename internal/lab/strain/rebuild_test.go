@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	// The default is just more than a log holds, so that a wiped node needs snapshots.
+	// The default is just more than a log holds if it keeps nothing by time, so that a wiped node needs snapshots.
 	dataMegabytes = flag.Int("data-mb", 400, "size of the data that is rebuilt")
 	followers     = flag.Int("followers", 2, "followers that are wiped together; at least 2")
 )
@@ -44,8 +44,33 @@ func (r *rig) donorOf(n *devcluster.Node) *devcluster.Node {
 	return nil
 }
 
+// It misses more than the log's newest segments hold, and the others restart meanwhile.
+func TestAFollowerThatWasAwayCatchesUpFromRetiredSegments(t *testing.T) {
+	r := start(t, devcluster.Options{Followers: 1, Shards: 16})
+	early, missed := rows{prefix: "e", count: 1000, bytes: 1000}, rows{prefix: "d", count: *dataMegabytes * 1000, bytes: 1000}
+	r.store(early)
+	r.awaitFresh(r.Nodes...)
+	members, away := r.Nodes[:3], r.Nodes[3]
+	away.Terminate()
+	r.store(missed)
+	for _, n := range members {
+		n.Kill()
+	}
+	for _, n := range members {
+		r.must(n.Restart())
+	}
+	r.awaitFresh(members...)
+	r.must(away.Restart())
+	t.Logf("fresh %v after its return", r.awaitFresh(away))
+	if installed := r.status(away).Counts.Snapshots; installed > 0 {
+		t.Errorf("it installed %d snapshots", installed)
+	}
+	r.check(early, away)
+	r.check(missed, away)
+}
+
 func TestRebuild(t *testing.T) {
-	r := start(t, devcluster.Options{Followers: *followers, Shards: 16})
+	r := start(t, devcluster.Options{Followers: *followers, Shards: 16, KeepLog: time.Second})
 	data := rows{prefix: "d", count: *dataMegabytes * 1000, bytes: 1000}
 	load, node := r.startLoad(r.Nodes[3].ID, r.Nodes[4].ID), r.Nodes[4]
 	began, peak := time.Now(), r.watchMemory(r.Nodes...)

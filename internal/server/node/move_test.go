@@ -36,7 +36,7 @@ func watchAcrossAMove(t *testing.T, nodes int, emptied func(cascade.Location) []
 	const shards, watched = 8, 20
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
-	cluster := devclustertest.Start(t, devcluster.Options{Nodes: nodes, Spares: nodes, Shards: shards})
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: nodes, Spares: nodes, Shards: shards, KeepLog: time.Second})
 	client, err := cascade.Dial(ctx, cluster.Addr(), cascade.Options{})
 	noError(t, err)
 	defer client.Close()

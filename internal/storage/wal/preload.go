@@ -8,7 +8,7 @@ func (l *Log) Preload() (release func()) {
 	defer l.store.inUse.RUnlock()
 	start, end := l.unflushed()
 	start = max(start, end-min(end, address(l.opts.Backlog)))
-	whole := fetch{slot{place: placeAt(start, int(end-start))}, make([]byte, end-start)}
+	whole := fetch{slot: slot{place: placeAt(start, int(end-start))}, bytes: make([]byte, end-start)}
 	if l.store.load([]fetch{whole}) == nil { // Otherwise the Read of a damaged entry reports it.
 		l.setPreloaded(buffer{start, whole.bytes})
 	}
