@@ -2,6 +2,7 @@ package wal
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -101,7 +102,7 @@ func (l *Log) readAhead(start excerptStart, to shard.Position, maxBytes int) *ex
 			point, _ = l.fetch(start.id, start.after, start.after, 1, 1)
 		}
 		if rest, err := l.fetch(start.id, start.after+1, to, maxBytes, excerptRuns); err == nil {
-			e.entries = append(point, rest...)
+			e.entries = slices.Concat(point, rest)
 		}
 		e.doneAt = time.Now()
 	}()

@@ -142,7 +142,7 @@ func TestForgetErasesRetiredSegments(t *testing.T) {
 }
 
 func TestRetiredEntriesOfAnotherHistoryDoNotComeBack(t *testing.T) {
-	withKeptLog(t, func(t *testing.T, l *keptLog) {
+	withKeptLog(t, func(_ *testing.T, l *keptLog) {
 		other := l.shards[0].Base
 		other.Hash++
 		l.Reset(0, other)
