@@ -9,14 +9,14 @@ served within a second only after 19 s. The run's logs, metrics and profiles giv
 |---|---|---|
 | 0 to 5.6 | The nodes and the control store started, and a primary took over. | Logs |
 | 5.6 to 8.2 | The primary repaired its sync set, and proved nothing meanwhile. Reads failed as `STALE` or `UNAVAILABLE`, and machines were 48% busy. | Logs, samples |
-| 8.2 to 10 | Proofs reached the followers, and the clients sent all the reads of their last 5 s at once: about 1.2 million. | The nodes sampled refused hardly any read from second 11 on. |
-| 10 to 18 | The median machine was 90 to 97% busy, and the nodes answered about a third more than usual. Each client's gate saw a standing queue, and shed up to 58% of the **new** reads while the old ones were served. | Every `OVERLOADED` sampled from then on is the client's own, "the shard answers more slowly than it is asked". |
+| 8.2 to 10 | Proofs reached the followers, and the clients sent all the reads of their last 5 s at once: up to 1.6 million. | The nodes sampled refused hardly any read from second 11 on. |
+| 10 to 18 | The median machine was 90 to 97% busy, and the nodes answered 510,000 reads a second and then 403,000, against 317,000 in calm. Each client's gate saw a standing queue, and shed up to 58% of a region's **new** reads while the old ones were served. | Every `OVERLOADED` sampled from then on is the client's own, "the shard answers more slowly than it is asked". |
 | Until 17 | One generator, with 13% of the reads, lost half to two thirds of its processors to its hypervisor. It ran over a second late, whatever the nodes did. | Its samples, and a send delay of 1.5 s at p99 |
 
 I had suspected the tree, the handshakes and the budget for catching up. The 1,978 reattaches are 23 moves of a node's 86 shards, mostly back to a better parent. TLS handshakes took 4% of the followers' processor time
 from second 2 to 11, and compactions 14%. No snapshot was sent.
 
-So the cause was order. A cluster with a third to spare needs three times as long as the pile is deep to work it off, and in order of arrival every read is late for all of that time.
+So the cause was order. A cluster with half of its load to spare needs twice as long as the pile is deep to work it off, and in order of arrival every read is late for all of that time.
 Writes had met [the same problem](after-an-outage.md#new-writes-go-first).
 
 ## Options
@@ -51,6 +51,6 @@ The price is that more of the old reads time out: 49,000 to 148,000 failed as `S
 
 With 15 nodes on two processors and 110,000 reads a second, the generators were the ones that ran short. The first version of the window then gave 6, 8 and 13 s, against 8, 7 and 8 s before. At 70,000 it gave 4 against 5.
 In the worst run the generators sent almost nothing for two seconds. A profile showed a quarter of their time in the router's timer, much of it in reordering its agenda of waiting calls.
-A drought's reads now go straight into the backlog, which spares each about two of those moves. That was not measured by itself.
+A drought's reads now go straight into the backlog, which spares each one or two of those moves. That was not measured by itself.
 
 A client that is short of processor time still pays for its whole pile just when the cluster returns. An agenda of coarse buckets in place of the heap is the next thing to try.
