@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -236,5 +237,34 @@ func TestS18ARecoveryAsksEachFollowerOnlyAFewTimes(t *testing.T) {
 		if roster := n.disk.intents[0].Roster; len(roster.Nodes) > 0 {
 			t.Fatalf("%s has saved a roster, although the holders are the same", n.ID)
 		}
+	}
+}
+
+// The recruit's answers are late, though less so than a member's may be.
+func TestS7ATakeoverKeepsARecruitThatIsLate(t *testing.T) {
+	t.Parallel()
+	c := calmCluster(t, shape{nodes: 12, regions: 2})
+	b := c.byID["b"]
+	recruits := func() []shard.NodeID {
+		return slices.DeleteFunc(slices.Clone(b.disk.intents[0].Nodes), func(n shard.NodeID) bool { return n == "b" || n == "c" })
+	}
+	c.store.swapTime = time.Second
+	c.network.link(c.byID["c"], b).dropped = []string{"Claim"} // Those name recruits of its own.
+	c.byID["a"].kill()
+	for began := c.now; len(recruits()) == 0 && c.now.sub(began) < time.Second; {
+		c.advance(time.Millisecond)
+	}
+	named := recruits()
+	if len(named) != 1 {
+		t.Fatalf("the successor has named the recruits %v", named)
+	}
+	recruit := c.network.link(c.byID[named[0]], b)
+	c.advance(10 * time.Millisecond)
+	recruit.hold()
+	c.advance(490 * time.Millisecond)
+	c.network.heal(recruit)
+	c.advance(200 * time.Millisecond)
+	if others := recruits(); c.err != nil || len(others) != 1 {
+		t.Errorf("the successor went on to name %v: %v", others, c.err)
 	}
 }

@@ -99,8 +99,8 @@ func (s *Set) fill(members []shard.Member) (_ []shard.Member, hopeful bool) {
 	}
 	for len(members) < shard.FullSet {
 		options := s.ranked(members).options
-		if j := s.enlistedAmong(options); j != nil {
-			members = append(slices.Clip(members), j.Member)
+		if chosen := s.enlistedAmong(options); chosen != nil {
+			members = append(slices.Clip(members), chosen.Member())
 			continue
 		}
 		best, undecided := s.node.firstAnswering(options, fit)
@@ -113,16 +113,24 @@ func (s *Set) fill(members []shard.Member) (_ []shard.Member, hopeful bool) {
 	return members, layout.Hosts(nodes) == shard.FullSet && !layout.Confined(s.copy.ID, nodes) && !s.lacksRegion(nodes)
 }
 
-// enlistedAmong returns an option that has been invited already, or nil. The takeover's own work makes that one late,
-// and another choice would need all its witnesses again. So it stays until it fails as a member would.
-func (s *Set) enlistedAmong(options []*peer.Peer) *enlistee {
-	for _, j := range s.enlistment.joiners {
-		if j.peer.Member() != j.Member || !slices.Contains(options, j.peer) {
+// enlistedAmong returns the best option that this shard has invited, or its cohort lately has, or nil. The takeover's own work
+// makes that one late, and another choice would need all its witnesses again, or split the cohort. So it stays until it fails as a member would.
+func (s *Set) enlistedAmong(options []*peer.Peer) *peer.Peer {
+	if len(s.enlistment.joiners)+len(s.cohort.invitedAt) == 0 {
+		return nil
+	}
+	for _, option := range options {
+		since, invited := s.cohort.invitedAt[option.Member()]
+		invited = invited && s.host.Now.Sub(since) < choiceLife
+		if j := s.enlisted(option.Member()); j != nil {
+			since, invited = j.since, true
+		}
+		if !invited {
 			continue
 		}
-		j.peer.Watch(pingEvery)
-		if !j.peer.Failed(primaryPatience, j.since) {
-			return j
+		option.Watch(pingEvery)
+		if !option.Failed(primaryPatience, since) {
+			return option
 		}
 	}
 	return nil
@@ -160,6 +168,7 @@ func (s *Set) enlisted(m shard.Member) *enlistee {
 func (s *Set) invite(m shard.Member) *enlistee {
 	j := &enlistee{Member: m, peer: s.host.Peers.Get(m.Node), since: s.host.Now, sent: s.copy.Committed()}
 	s.enlistment = enlistment{s.copy.Config().Epoch, append(s.enlistment.joiners, j)}
+	s.cohort.noteInvitation(m, s.host.Now)
 	s.copy.Withhold(true) // Only the shard's own rounds wait for it.
 	return j
 }
