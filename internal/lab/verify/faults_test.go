@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/fair"
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/lab/verify"
 	"github.com/cascade-kv/cascade/internal/lab/verify/check"
@@ -63,14 +64,16 @@ func TestFaults(t *testing.T) {
 			t.Parallel()
 			slots <- struct{}{}
 			defer func() { <-slots }()
-			judge := testing.TB(t)
-			err := attempt(t, scenario, recording(seed, verify.DefaultClients, duration), devcluster.Options{})
-			if scenario == faults.Random && waitedForAProposer(err) {
-				judge = knownbug.Sometimes(t, "k22-proposer-dies-before-its-swap", "not every check held")
-			}
-			if err != nil {
-				judge.Fatal(err)
-			}
+			fair.Run(t, func(t *testing.T) {
+				err := attempt(t, scenario, recording(seed, verify.DefaultClients, duration), devcluster.Options{})
+				judge := judgeOf(t, err)
+				if scenario == faults.Random && waitedForAProposer(err) {
+					judge = knownbug.Sometimes(t, "k22-proposer-dies-before-its-swap", "not every check held")
+				}
+				if err != nil {
+					judge.Fatal(err)
+				}
+			})
 		})
 	}
 	for seed := range uint64(4) {

@@ -28,6 +28,11 @@ type ViolatedError []check.Rule
 
 func (ViolatedError) Error() string { return "not every check held" }
 
+// LateError is a ViolatedError whose every violation is of time alone.
+type LateError struct{ ViolatedError }
+
+func (e LateError) Unwrap() error { return e.ViolatedError }
+
 // Defaults and limits.
 const (
 	DefaultDuration = 30 * time.Second
@@ -106,6 +111,9 @@ func Check(j Judging, paths ...string) error {
 		if !f.Held() {
 			violated = append(violated, f.Rule)
 		}
+	}
+	if verdict.OnlyLate() && err == nil {
+		return LateError{violated}
 	}
 	if violated != nil {
 		return errors.Join(violated, err)

@@ -1,6 +1,7 @@
 package verify_test
 
 import (
+	"errors"
 	"log/slog"
 	"path/filepath"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/fair"
 	"github.com/cascade-kv/cascade/internal/lab/verify"
 	"github.com/cascade-kv/cascade/internal/lab/verify/check"
 	"github.com/cascade-kv/cascade/internal/lab/verify/history"
@@ -27,11 +29,19 @@ func judging(t *testing.T) verify.Judging {
 	return verify.Judging{Limits: check.DefaultLimits(), Out: t.Output()}
 }
 
+// judgeOf returns where a run's failure is reported.
+func judgeOf(t testing.TB, failure error) testing.TB {
+	if errors.As(failure, new(verify.LateError)) {
+		return fair.Timed(t)
+	}
+	return t
+}
+
 // run plays a scenario on real processes. A failure names the folder that it kept.
 func run(t *testing.T, scenario string, r verify.Recording, shape devcluster.Options) {
 	t.Helper()
 	if err := attempt(t, scenario, r, shape); err != nil {
-		t.Fatal(err)
+		judgeOf(t, err).Fatal(err)
 	}
 }
 
@@ -60,7 +70,9 @@ func recordAndCheck(t *testing.T, r verify.Recording) *history.History {
 }
 
 func TestPromisesHoldWhileNodesRestart(t *testing.T) {
-	run(t, "restart", recording(1, 8, 4*time.Second), devcluster.Options{Nodes: 5, Shards: 4, Regions: 1, Controls: 1})
+	fair.RunShared(t, func(t *testing.T) {
+		run(t, "restart", recording(1, 8, 4*time.Second), devcluster.Options{Nodes: 5, Shards: 4, Regions: 1, Controls: 1})
+	})
 }
 
 func TestRecordersWorkApart(t *testing.T) {

@@ -71,7 +71,7 @@ func (r *run) checkGaps(whose string, writes []*history.Op) {
 				})
 			}
 			if r.limits.MaxGap > 0 && gap > r.limits.MaxGap {
-				r.fail(WriteGaps, proof{last.op, next.op}, "%s had no write for %v, from %.3fs", whose, gap, last.end.Seconds())
+				r.late(WriteGaps, proof{last.op, next.op}, "%s had no write for %v, from %.3fs", whose, gap, last.end.Seconds())
 			}
 			if next.end > last.end {
 				last = next

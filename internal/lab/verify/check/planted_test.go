@@ -355,6 +355,9 @@ var planted = []struct {
 	{"a silent copy", CopiesAgree, func(s *story) { s.add(h.Copy, 0).Result = h.Refused }},
 	{"a malformed reply", WellFormed, func(s *story) { s.get(0, 0, 0).Result = h.Malformed }},
 	{"a failed assertion", Assertions, func(s *story) { s.Events = []h.Event{{Kind: h.Assertion, Failure: "no"}} }},
+	{"a failed assertion beside a late one", Assertions, func(s *story) {
+		s.Events = []h.Event{{Kind: h.Assertion, Failure: "late", Timed: true}, {Kind: h.Assertion, Failure: "no"}}
+	}},
 }
 
 func TestPlantedViolationsAreFound(t *testing.T) {
@@ -365,6 +368,11 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 			s := newStory("a")
 			c.tell(s)
 			v := judge(t, DefaultLimits(), s)
+			for _, f := range v.Findings {
+				if f.Rule != Enough && (f.Violations > 0 && f.Late == f.Violations) != (f.Rule == WriteGaps && !f.Held()) {
+					t.Errorf("%d of %d violations of %v count as late", f.Late, f.Violations, f.Rule)
+				}
+			}
 			if f := v.Findings[c.want]; f.Violations == 0 || len(f.Examples) == 0 || v.Held() {
 				t.Errorf("the failed rules are %v, want %v among them", broken(v), c.want)
 			}
@@ -477,5 +485,17 @@ func TestSearchFindsAShortProof(t *testing.T) {
 	examples := judge(t, DefaultLimits(), s).Findings[Linearizable].Examples
 	if len(examples) != 1 || len(examples[0].Proof) != 2 {
 		t.Errorf("got %+v, want one violation with the last put and the read", examples)
+	}
+}
+
+func TestOnlyViolationsOfTimeMakeAVerdictLate(t *testing.T) {
+	late := Finding{Violations: 2, Late: 2}
+	if !(Verdict{Findings: []Finding{{}, late}}).OnlyLate() {
+		t.Error("a verdict with late violations alone is not late")
+	}
+	for _, findings := range [][]Finding{{{}}, {late, {Violations: 1}}, {{Violations: 2, Late: 1}}, {late, {Undecided: 1}}} {
+		if (Verdict{Findings: findings}).OnlyLate() {
+			t.Errorf("%+v counts as only late", findings)
+		}
 	}
 }

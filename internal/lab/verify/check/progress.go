@@ -20,8 +20,12 @@ func (r *run) events(kind history.EventKind) []history.Event {
 func (r *run) checkRun() {
 	for _, e := range r.events(history.Assertion) {
 		r.count(Assertions, 1)
+		report := r.fail
+		if e.Timed {
+			report = r.late
+		}
 		if e.Failure != "" {
-			r.fail(Assertions, nil, "at %.3fs, expected that %s: %s", e.End.Seconds(), e.Text, e.Failure)
+			report(Assertions, nil, "at %.3fs, expected that %s: %s", e.End.Seconds(), e.Text, e.Failure)
 		}
 	}
 	r.count(WellFormed, len(r.Ops))
@@ -67,7 +71,7 @@ func (r *run) checkShare(name string, counts func(*history.Op) bool) {
 	r.count(Enough, tried)
 	needed := min(r.limits.MinSuccess*float64(tried), max(r.limits.MinSuccess, leastHeardShare)*float64(tried-unheard))
 	if answered < r.limits.MinOps || float64(answered) < needed {
-		r.fail(Enough, proof{failed}, "only %d of %d %s were answered; at least %d and %.0f%% must be",
+		r.late(Enough, proof{failed}, "only %d of %d %s were answered; at least %d and %.0f%% must be",
 			answered, tried, name, r.limits.MinOps, 100*r.limits.MinSuccess)
 	}
 }

@@ -75,6 +75,7 @@ type Finding struct {
 	Rule       Rule
 	Checked    int // How many cases were judged.
 	Violations int
+	Late       int // Violations that are of time alone, so that a stalled machine can cause them.
 	Undecided  int // Cases that ran out of time.
 	Examples   []Violation
 	Note       string
@@ -108,6 +109,11 @@ func (v Verdict) Held() bool {
 	return !slices.ContainsFunc(v.Findings, func(f Finding) bool { return !f.Held() })
 }
 
+// OnlyLate reports that some rule did not hold, and that every violation is of time alone.
+func (v Verdict) OnlyLate() bool {
+	return !v.Held() && !slices.ContainsFunc(v.Findings, func(f Finding) bool { return f.Violations > f.Late || f.Undecided > 0 })
+}
+
 // tally collects findings from concurrent checks.
 type tally struct {
 	mu       sync.Mutex
@@ -134,6 +140,12 @@ func (t *tally) violate(rule Rule, describe func() Violation) {
 
 // proof lists the operations behind a violation. Nil entries are skipped.
 type proof []*history.Op
+
+// late is fail for a violation of time alone.
+func (r *run) late(rule Rule, ops proof, format string, args ...any) {
+	r.fail(rule, ops, format, args...)
+	r.update(rule, func(f *Finding) { f.Late++ })
+}
 
 func (r *run) fail(rule Rule, ops proof, format string, args ...any) {
 	r.violate(rule, func() Violation {

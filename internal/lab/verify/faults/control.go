@@ -106,7 +106,7 @@ func (n *nemesis) controlRollback() {
 	rollBack := n.saveFolders(n.cluster.Controls...)
 	apart := fault.Rules{MuteTo: ids(ahead), DeafTo: ids(ahead), NoControl: true}
 	n.imposeAll(behind, apart)
-	n.expect("a member that is cut off is replaced", n.within(failoverLimit, func() error {
+	n.expectInTime("a member that is cut off is replaced", n.within(failoverLimit, func() error {
 		config := n.ask().Config(n.shard)
 		if _, listed := config.Listed(evicted.ID); listed || len(config.Members) < shard.FullSet {
 			return fmt.Errorf("the members are %v", config.Members)

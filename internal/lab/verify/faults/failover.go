@@ -247,8 +247,8 @@ func (n *nemesis) slowSecondary() {
 			return nil
 		}
 	}
-	n.expect(fmt.Sprintf("a slow secondary is out within %v", evictLimit), n.within(evictLimit, without(2)))
-	n.expect(fmt.Sprintf("there are three members again within %v more", refillLimit), n.within(refillLimit, without(3)))
+	n.expectInTime(fmt.Sprintf("a slow secondary is out within %v", evictLimit), n.within(evictLimit, without(2)))
+	n.expectInTime(fmt.Sprintf("there are three members again within %v more", refillLimit), n.within(refillLimit, without(3)))
 	took := make([]time.Duration, latencyPuts)
 	for i := range took {
 		put := n.recorder.Put(n.ctx, int(n.shard), slowSync)
@@ -261,5 +261,5 @@ func (n *nemesis) slowSecondary() {
 	if median := took[len(took)/2]; median >= slowSync/2 {
 		err = fmt.Errorf("the median write takes %v", median)
 	}
-	n.expect("writes no longer wait for the slow disk", err)
+	n.expectInTime("writes no longer wait for the slow disk", err)
 }

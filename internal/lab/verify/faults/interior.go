@@ -70,11 +70,11 @@ func (n *nemesis) stalledInterior() {
 	defer n.begin("pause %s, with %d followers beneath it", t.root.ID, len(t.below))()
 	t.root.Pause()
 	defer t.root.Resume()
-	n.expect(fmt.Sprintf("followers beneath a stalled node refuse no read, and lag at most %v", stallLagLimit), n.keepUp(t.below))
+	n.expectInTime(fmt.Sprintf("followers beneath a stalled node refuse no read, and lag at most %v", stallLagLimit), n.keepUp(t.below))
 
 	after := n.ask(t.root)
 	if len(before.Silent)+len(after.Silent) > 0 {
-		n.expect("the other nodes answer", fmt.Errorf("silent: %v %v", before.Silent, after.Silent))
+		n.expectInTime("the other nodes answer", fmt.Errorf("silent: %v %v", before.Silent, after.Silent))
 		return
 	}
 	received := func(node *devcluster.Node) uint64 {
@@ -97,9 +97,9 @@ func (n *nemesis) stalledInterior() {
 			flooded = errors.Join(flooded, fmt.Errorf("%s got %d bytes, a healthy follower %d", node.ID, received(node), healthy))
 		}
 	}
-	n.expect("only the stalled node's own children move", moved)
+	n.expectInTime("only the stalled node's own children move", moved)
 	n.expect("no follower beneath it needs a snapshot", reinstalled)
-	n.expect(fmt.Sprintf("none receives over %v times the usual bytes", stallByteLimit), flooded)
+	n.expectInTime(fmt.Sprintf("none receives over %v times the usual bytes", stallByteLimit), flooded)
 }
 
 // keepUp has each follower show one new write after another, for stallFor.

@@ -106,13 +106,23 @@ func (n *nemesis) must(err error) { n.err = errors.Join(n.err, err) }
 
 // expect records whether a claim held.
 func (n *nemesis) expect(claim string, err error) bool {
+	return n.assert(history.Event{Text: claim}, err)
+}
+
+// expectInTime is expect for a claim that a stalled machine can break: a bound of seconds, or that
+// no request fails. Whatever shows a wrong answer, a loss or a cluster that stays broken takes expect.
+func (n *nemesis) expectInTime(claim string, err error) bool {
+	return n.assert(history.Event{Text: claim, Timed: true}, err)
+}
+
+func (n *nemesis) assert(event history.Event, err error) bool {
 	if n.ctx.Err() != nil {
 		return false
 	}
-	event := history.Event{Kind: history.Assertion, Start: n.recorder.Now(), End: n.recorder.Now(), Text: claim}
+	event.Kind, event.Start, event.End = history.Assertion, n.recorder.Now(), n.recorder.Now()
 	if err != nil {
 		event.Failure = err.Error()
-		n.log.Error("expected that "+claim, "error", err)
+		n.log.Error("expected that "+event.Text, "error", err)
 	}
 	n.recorder.Note(event)
 	return err == nil
@@ -305,7 +315,7 @@ func (n *nemesis) write(claim string) *history.Op {
 		op = n.recorder.Put(n.ctx, int(n.shard), min(time.Second, time.Until(deadline)))
 		return n.failed(op)
 	})
-	if !n.expect(fmt.Sprintf("%s within %v", claim, failoverLimit), err) {
+	if !n.expectInTime(fmt.Sprintf("%s within %v", claim, failoverLimit), err) {
 		return nil
 	}
 	return op

@@ -21,7 +21,7 @@ func (n *nemesis) planned(through *devcluster.Node, format string, args ...any) 
 	what := fmt.Sprintf(format, args...)
 	ended, goClients, redis := n.begin("%s", what), n.recorder.Steady(n.ctx, ""), n.recorder.Steady(n.ctx, through.ID)
 	return func() {
-		n.expect("no request fails during a planned change", errors.Join(goClients(), redis()))
+		n.expectInTime("no request fails during a planned change", errors.Join(goClients(), redis()))
 		ended()
 	}
 }

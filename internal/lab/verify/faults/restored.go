@@ -78,10 +78,15 @@ func judge(path string) (*history.History, error) {
 		return nil, err
 	}
 	if verdict := checker.Verdict(); !verdict.Held() {
-		return nil, errors.New(report.Text(verdict))
+		return nil, verdictError{verdict}
 	}
 	return h, nil
 }
+
+// verdictError is a verdict in which some rule did not hold.
+type verdictError struct{ check.Verdict }
+
+func (e verdictError) Error() string { return report.Text(e.Verdict) }
 
 // changeRestored requires a restored row's version to serve one conditional write, and no second.
 func changeRestored(ctx context.Context, c *client.Client, rows dump) error {

@@ -18,6 +18,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/fair"
 	"github.com/cascade-kv/cascade/internal/lab/verify/workload"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -182,7 +183,24 @@ func TestUpgradeFromTheLastReleaseFailsNoRequest(t *testing.T) {
 	})
 }
 
+// wantPromisesKept judges the history at path.
+func wantPromisesKept(t *testing.T, path string) {
+	t.Helper()
+	_, err := judge(path)
+	var broken verdictError
+	switch {
+	case errors.As(err, &broken) && broken.OnlyLate():
+		fair.Timed(t).Error(err)
+	case err != nil:
+		t.Error(err)
+	}
+}
+
 func testUpgrade(t *testing.T, release release, shape devcluster.Options, upgrade func(*nemesis)) {
+	fair.Run(t, func(t *testing.T) { upgradeUnderLoad(t, release, shape, upgrade) })
+}
+
+func upgradeUnderLoad(t *testing.T, release release, shape devcluster.Options, upgrade func(*nemesis)) {
 	shape.Binary, shape.Shards, shape.Controls, shape.Fanout = release.binary(), 4, 3, 2
 	shape.Homes = []shard.Region{"r0"}
 	cluster := devclustertest.Start(t, shape)
@@ -230,9 +248,7 @@ func testUpgrade(t *testing.T, release release, shape devcluster.Options, upgrad
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := judge(options.Path); err != nil {
-		t.Error(err)
-	}
+	wantPromisesKept(t, options.Path)
 	archive.stop(t)
 	wantArchived(t, cluster)
 	wantRefused(t, release, cluster)

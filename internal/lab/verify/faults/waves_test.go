@@ -12,6 +12,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/fair"
 	"github.com/cascade-kv/cascade/internal/lab/verify/workload"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -32,40 +33,40 @@ func (n *nemesis) nextWave() (nodes []*devcluster.Node) {
 }
 
 func TestRestartingInWavesFailsNoRequest(t *testing.T) {
-	const groups, size = 2, 8
-	cluster := devclustertest.Start(t, devcluster.Options{Nodes: groups * size, Followers: size - shard.FullSet, Shards: 4, Regions: 2, Fanout: 2})
-	options := workload.Options{Addr: strings.Join(cluster.Addrs(), ","), Path: filepath.Join(cluster.Dir, "history"), Seed: 1, Clients: 8}
-	restarted, waves := map[shard.NodeID]bool{}, 0
-	scenario := Scenario{play: func(n *nemesis) {
-		for wave := n.nextWave(); wave != nil && !t.Failed(); waves++ {
-			end := n.planned(n.others(wave...)[0], "restart %v together", ids(wave))
-			n.sleep(ruleDelay)
-			var stopping sync.WaitGroup
-			for _, node := range wave {
-				if restarted[node.ID] {
-					t.Errorf("%s is in a second wave", node.ID)
+	fair.Run(t, func(t *testing.T) {
+		const groups, size = 2, 8
+		cluster := devclustertest.Start(t, devcluster.Options{Nodes: groups * size, Followers: size - shard.FullSet, Shards: 4, Regions: 2, Fanout: 2})
+		options := workload.Options{Addr: strings.Join(cluster.Addrs(), ","), Path: filepath.Join(cluster.Dir, "history"), Seed: 1, Clients: 8}
+		restarted, waves := map[shard.NodeID]bool{}, 0
+		scenario := Scenario{play: func(n *nemesis) {
+			for wave := n.nextWave(); wave != nil && !t.Failed(); waves++ {
+				end := n.planned(n.others(wave...)[0], "restart %v together", ids(wave))
+				n.sleep(ruleDelay)
+				var stopping sync.WaitGroup
+				for _, node := range wave {
+					if restarted[node.ID] {
+						t.Errorf("%s is in a second wave", node.ID)
+					}
+					restarted[node.ID] = true
+					stopping.Go(node.Terminate)
 				}
-				restarted[node.ID] = true
-				stopping.Go(node.Terminate)
+				stopping.Wait()
+				for _, node := range wave {
+					n.restart(node.Process)
+				}
+				wave = n.nextWave()
+				end()
 			}
-			stopping.Wait()
-			for _, node := range wave {
-				n.restart(node.Process)
-			}
-			wave = n.nextWave()
-			end()
+		}}
+		err := workload.Record(t.Context(), options, healLimit, func(r *workload.Recorder) error {
+			return Run(t.Context(), cluster, r, scenario, 0, slog.New(slog.NewTextHandler(t.Output(), nil)))
+		})
+		if err != nil {
+			t.Fatal(err)
 		}
-	}}
-	err := workload.Record(t.Context(), options, healLimit, func(r *workload.Recorder) error {
-		return Run(t.Context(), cluster, r, scenario, 0, slog.New(slog.NewTextHandler(t.Output(), nil)))
+		wantPromisesKept(t, options.Path)
+		if len(restarted) != groups*size || waves > size {
+			t.Errorf("%d nodes restarted in %d waves", len(restarted), waves)
+		}
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if _, err := judge(options.Path); err != nil {
-		t.Error(err)
-	}
-	if len(restarted) != groups*size || waves > size {
-		t.Errorf("%d nodes restarted in %d waves", len(restarted), waves)
-	}
 }

@@ -222,6 +222,7 @@ type Event struct {
 	Start, End Time
 	Text       string
 	Failure    string `json:",omitempty"` // Why an assertion failed.
+	Timed      bool   `json:",omitempty"` // The assertion is about time alone.
 }
 
 // History is one recorder's record. A session's operations are in the order in
