@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/lab/fair"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -87,33 +88,35 @@ func TestTheLeadGoesToTheMemberThatFailoversWaitLeastFor(t *testing.T) {
 // Only the leader's database is slow here, and not its log. The swaps go through it, so each waits for that.
 func TestALeaderWithASlowDiskHandsOver(t *testing.T) {
 	t.Parallel()
-	const fsync, shareOfAFailover = 600 * time.Millisecond, 6 * time.Second
-	s := newTrio(t)
-	s.awaitWhole()
-	leader := 0
-	for i := range s.servers {
-		if server := s.servers[i].Load(); server.Leader() == server.MemberID() {
-			leader = i
+	fair.RunShared(t, func(t *testing.T) {
+		const fsync, shareOfAFailover = 600 * time.Millisecond, 6 * time.Second
+		s := newTrio(t)
+		s.awaitWhole()
+		leader := 0
+		for i := range s.servers {
+			if server := s.servers[i].Load(); server.Leader() == server.MemberID() {
+				leader = i
+			}
 		}
-	}
-	c, slow := s.dial(leader), s.servers[leader].Load()
-	join(t, c, 0, 0)
-	watch(t, c)(3)
-	from, last := readAll(t, c, 1), lastRestart(t, c)
-	background(t, func(ctx context.Context) {
-		for writes := slow.Backend().BatchTx(); ctx.Err() == nil; writes.Unlock() {
-			writes.LockOutsideApply()
-			time.Sleep(fsync)
+		c, slow := s.dial(leader), s.servers[leader].Load()
+		join(t, c, 0, 0)
+		watch(t, c)(3)
+		from, last := readAll(t, c, 1), lastRestart(t, c)
+		background(t, func(ctx context.Context) {
+			for writes := slow.Backend().BatchTx(); ctx.Err() == nil; writes.Unlock() {
+				writes.LockOutsideApply()
+				time.Sleep(fsync)
+			}
+		})
+		for began := time.Now(); slow.Leader() == slow.MemberID(); {
+			if time.Since(began) > shareOfAFailover {
+				fair.Timed(t).Fatalf("the slow member still leads after %v of swaps", shareOfAFailover)
+			}
+			if next, err := c.SwapConfigs(t.Context(), last, successors(from, pair...)); err == nil {
+				from = next
+			}
 		}
 	})
-	for began := time.Now(); slow.Leader() == slow.MemberID(); {
-		if time.Since(began) > shareOfAFailover {
-			t.Fatalf("the slow member still leads after %v of swaps", shareOfAFailover)
-		}
-		if next, err := c.SwapConfigs(t.Context(), last, successors(from, pair...)); err == nil {
-			from = next
-		}
-	}
 }
 
 func TestOnlyAClearGainMovesTheLead(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/lab/bench"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/fair"
 )
 
 const (
@@ -25,29 +26,31 @@ const (
 )
 
 func TestFloodThroughTheGoClient(t *testing.T) {
-	r := start(t, devcluster.Options{Nodes: 5, Memory: floodMemory})
-	load, crowd := r.startLoad(), r.newCrowd()
-	for _, writeShare := range []float64{1, 0, 0.1} {
-		memory := r.watchMemory(r.Nodes...)
-		peak := crowd.run(writeShare, *floodFor/4, (*caller).closedLoop)
-		rate := overloadBy * peak.perSecond(&peak.answered)
-		flood := crowd.run(writeShare, *floodFor, func(c *caller, ctx context.Context) { c.openLoop(ctx, rate/floodClients) })
-		during := load.lap()
-		recovery := r.await("a quarter second without failure or delay", func() bool {
-			time.Sleep(time.Second / 4)
-			f := load.lap()
-			return f.Reads.Failed+f.Writes.Failed == 0 && max(f.Writes.Latency.P99, f.Reads.Latency.P99, f.Lag.Excess.P99) < 250
-		})
-		most := memory()
-		offered := float64(flood.answered.Load()+flood.shed.Load()) / floodFor.Seconds()
-		t.Logf("%.0f%% writes: peak %.0f/s; offered %.0f/s: %v, drained in %v; at most %d MB; normal after %v; others' lag %v",
-			100*writeShare, rate/overloadBy, offered, flood, (flood.taken - *floodFor).Round(poll), most/megabyte, recovery.Round(poll), during.Lag.Excess)
-		if wantOnlyShedding(t, during); flood.answered.Load() == 0 || most > floodMemory*5/4 {
-			t.Error("want progress, in bounded memory")
+	fair.Run(t, func(t *testing.T) {
+		r := start(t, devcluster.Options{Nodes: 5, Memory: floodMemory})
+		load, crowd := r.startLoad(), r.newCrowd()
+		for _, writeShare := range []float64{1, 0, 0.1} {
+			memory := r.watchMemory(r.Nodes...)
+			peak := crowd.run(writeShare, *floodFor/4, (*caller).closedLoop)
+			rate := overloadBy * peak.perSecond(&peak.answered)
+			flood := crowd.run(writeShare, *floodFor, func(c *caller, ctx context.Context) { c.openLoop(ctx, rate/floodClients) })
+			during := load.lap()
+			recovery := r.await("a quarter second without failure or delay", func() bool {
+				time.Sleep(time.Second / 4)
+				f := load.lap()
+				return f.Reads.Failed+f.Writes.Failed == 0 && max(f.Writes.Latency.P99, f.Reads.Latency.P99, f.Lag.Excess.P99) < 250
+			})
+			most := memory()
+			offered := float64(flood.answered.Load()+flood.shed.Load()) / floodFor.Seconds()
+			t.Logf("%.0f%% writes: peak %.0f/s; offered %.0f/s: %v, drained in %v; at most %d MB; normal after %v; others' lag %v",
+				100*writeShare, rate/overloadBy, offered, flood, (flood.taken - *floodFor).Round(poll), most/megabyte, recovery.Round(poll), during.Lag.Excess)
+			if wantOnlyShedding(t, during); flood.answered.Load() == 0 || most > floodMemory*5/4 {
+				t.Error("want progress, in bounded memory")
+			}
 		}
-	}
-	r.wantNoFailover()
-	load.finish()
+		r.wantNoFailover()
+		load.finish()
+	})
 }
 
 // crowd is many clients, each driven by one goroutine, so that it can offer more
@@ -86,7 +89,7 @@ func (c *crowd) run(writeShare float64, d time.Duration, drive func(*caller, con
 			counts.answered.Add(own.answered.Load())
 			counts.shed.Add(own.shed.Load())
 			if err := own.failure.Load(); err != nil {
-				c.t.Errorf("a request failed with %v", *err)
+				fair.Timed(c.t).Errorf("a request failed with %v", *err)
 			}
 		})
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/bench"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/fair"
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -42,7 +43,9 @@ const scant, ample processors = 2, 4
 type processors int
 
 func TestCrowdIsServedAfterThePrimaryStops(t *testing.T) {
-	stopUnderACrowd(t, t, ample, 1, 2*time.Second)
+	fair.Run(t, func(t *testing.T) {
+		stopUnderACrowd(t, fair.Timed(t), ample, 1, 2*time.Second)
+	})
 }
 
 func TestCrowdIsServedOnScantProcessorsAfterThePrimaryStops(t *testing.T) {
@@ -57,7 +60,7 @@ func TestCrowdIsServedAfterAllMembersStop(t *testing.T) {
 // stopUnderACrowd stops some members, the primary first, of a cluster on few
 // processors. What the clients do meanwhile must not keep it down, which is reported on verdict.
 func stopUnderACrowd(t *testing.T, verdict testing.TB, room processors, members int, stop time.Duration) {
-	var calm testing.TB = t
+	calm := fair.Timed(t)
 	if room == scant {
 		calm = knownbug.Sometimes(t, "crowd-on-scant-processors", answeredLate)
 	}

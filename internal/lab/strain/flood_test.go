@@ -22,6 +22,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/bench"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/fair"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -43,7 +44,7 @@ var gaveUp = regexp.MustCompile(`time=(\S+) .* reason="it has been busy for ` + 
 func wantOnlyShedding(t *testing.T, f bench.Figures) {
 	t.Helper()
 	if shed := f.Failures[wire.Overloaded.String()]; shed != f.Reads.Failed+f.Writes.Failed {
-		t.Errorf("requests failed with %v", f.Failures)
+		fair.Timed(t).Errorf("requests failed with %v", f.Failures)
 	}
 }
 
@@ -79,14 +80,16 @@ func (r *rig) heatShard() bench.Options {
 // The followers' disks are far too slow for the hot shard. The primary must slow
 // that shard, and its neighbours must stay readable on the followers.
 func TestHotShardWithSlowFollowers(t *testing.T) {
-	r := start(t, devcluster.Options{Nodes: 5, Memory: floodMemory})
-	b := r.burst(r.heatShard())
-	if installed := b.Servers.Counts.Snapshots; installed > 0 {
-		t.Errorf("the followers fell off the log, and installed %d snapshots", installed)
-	}
-	if b.Lag.Refused > 0 {
-		t.Errorf("%d reads of the neighbours were refused", b.Lag.Refused)
-	}
+	fair.Run(t, func(t *testing.T) {
+		r := start(t, devcluster.Options{Nodes: 5, Memory: floodMemory})
+		b := r.burst(r.heatShard())
+		if installed := b.Servers.Counts.Snapshots; installed > 0 {
+			t.Errorf("the followers fell off the log, and installed %d snapshots", installed)
+		}
+		if b.Lag.Refused > 0 {
+			fair.Timed(t).Errorf("%d reads of the neighbours were refused", b.Lag.Refused)
+		}
+	})
 }
 
 func TestFloodThroughRESP(t *testing.T) {
@@ -94,7 +97,11 @@ func TestFloodThroughRESP(t *testing.T) {
 	for len(left) > 0 {
 		mixes := left
 		left = nil
-		t.Run("cluster", func(t *testing.T) { left = floodPrimary(t, mixes) })
+		t.Run("cluster", func(t *testing.T) {
+			fair.Run(t, func(t *testing.T) {
+				left = floodPrimary(t, mixes)
+			})
+		})
 	}
 }
 
@@ -110,7 +117,8 @@ func floodPrimary(t *testing.T, mixes []mix) (left []mix) {
 			return false
 		}
 		if time.Sleep(time.Second); !r.gaveUpAfter(primary, began.Add(busyFor)) {
-			t.Fatal(changes)
+			load.finish()
+			fair.Timed(t).Fatal(changes)
 		}
 		return true
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/fair"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/wal"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
@@ -25,67 +26,71 @@ func TestChildThatNeverReads(t *testing.T) {
 		"pinging": func(r *rig, n *devcluster.Node) { r.inject(n, fault.Rules{UnreadLive: true}) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := start(t, devcluster.Options{Nodes: 6, Shards: 4, Memory: memory})
-			child, sibling := r.Nodes[5], r.Nodes[4]
-			parent := r.parentOf(child)
-			if r.parentOf(sibling) != parent {
-				t.Fatal("the two are not siblings")
-			}
-			data := rows{prefix: "d", count: 2000, bytes: 1000}
-			write := func(rounds int) uint64 {
-				peak := r.watchMemory(parent)
-				for range rounds {
-					r.store(data)
-					time.Sleep(poll)
+			fair.Run(t, func(t *testing.T) {
+				r := start(t, devcluster.Options{Nodes: 6, Shards: 4, Memory: memory})
+				child, sibling := r.Nodes[5], r.Nodes[4]
+				parent := r.parentOf(child)
+				if r.parentOf(sibling) != parent {
+					t.Fatal("the two are not siblings")
 				}
-				return peak()
-			}
-			before := write(30)
-			stop(r, child)
-			during := write(110)
-			t.Logf("the parent had %d MB, and %d MB while its child missed 220 MB", before/megabyte, during/megabyte)
-			if during > memory*5/4 {
-				t.Error("the parent's memory grew")
-			}
-			r.awaitFresh(sibling)
-			r.check(data, sibling)
-			if c := r.status(sibling).Counts; c.Reattaches+c.Snapshots > 0 {
-				t.Errorf("the sibling moved %d times, and installed %d snapshots", c.Reattaches, c.Snapshots)
-			}
-			child.Resume()
-			r.inject(child, fault.Rules{})
-			t.Logf("the child was fresh %v after it read again", r.awaitFresh(child))
-			r.check(data, child)
-			r.wantNoFailover()
+				data := rows{prefix: "d", count: 2000, bytes: 1000}
+				write := func(rounds int) uint64 {
+					peak := r.watchMemory(parent)
+					for range rounds {
+						r.store(data)
+						time.Sleep(poll)
+					}
+					return peak()
+				}
+				before := write(30)
+				stop(r, child)
+				during := write(110)
+				t.Logf("the parent had %d MB, and %d MB while its child missed 220 MB", before/megabyte, during/megabyte)
+				if during > memory*5/4 {
+					t.Error("the parent's memory grew")
+				}
+				r.awaitFresh(sibling)
+				r.check(data, sibling)
+				if c := r.status(sibling).Counts; c.Reattaches+c.Snapshots > 0 {
+					fair.Timed(t).Errorf("the sibling moved %d times, and installed %d snapshots", c.Reattaches, c.Snapshots)
+				}
+				child.Resume()
+				r.inject(child, fault.Rules{})
+				t.Logf("the child was fresh %v after it read again", r.awaitFresh(child))
+				r.check(data, child)
+				r.wantNoFailover()
+			})
 		})
 	}
 }
 
 func TestTreeIsRepairedWithoutTheControlStore(t *testing.T) {
-	r := start(t, devcluster.Options{Nodes: 7, Shards: 4, Fanout: 1})
-	last := r.Nodes[6]
-	load := r.startLoad(r.Nodes[5].ID, r.Nodes[4].ID)
-	r.Controls[0].Kill()
-	for _, fail := range []func(*devcluster.Process){(*devcluster.Process).Kill, (*devcluster.Process).Pause} {
-		parent := r.parentOf(last)
-		fail(parent.Process)
-		defer parent.Kill()
-		taken := r.await("another parent", func() bool { p := r.parentOf(last); return p != nil && p != parent })
-		t.Logf("%s left %s after %v", last.Name, parent.Name, taken)
-		written, err := r.client.NewSession().Put(t.Context(), "k", []byte(parent.Name))
-		r.must(err)
-		r.await("the write", func() bool {
-			item, err := r.client.NewSession().Get(t.Context(), "k", cascade.Local(last.ID), cascade.After(written.Position))
-			return err == nil && string(item.Value) == parent.Name
-		})
-	}
-	if f := load.lap(); f.Reads.Failed+f.Writes.Failed > 0 {
-		t.Errorf("requests failed: %v, such as %s", f.Failures, f.Failure)
-	}
-	if installed := r.status(last).Counts.Snapshots; installed > 0 {
-		t.Errorf("the orphan installed %d snapshots", installed)
-	}
-	load.finish()
+	fair.Run(t, func(t *testing.T) {
+		r := start(t, devcluster.Options{Nodes: 7, Shards: 4, Fanout: 1})
+		last := r.Nodes[6]
+		load := r.startLoad(r.Nodes[5].ID, r.Nodes[4].ID)
+		r.Controls[0].Kill()
+		for _, fail := range []func(*devcluster.Process){(*devcluster.Process).Kill, (*devcluster.Process).Pause} {
+			parent := r.parentOf(last)
+			fail(parent.Process)
+			defer parent.Kill()
+			taken := r.await("another parent", func() bool { p := r.parentOf(last); return p != nil && p != parent })
+			t.Logf("%s left %s after %v", last.Name, parent.Name, taken)
+			written, err := r.client.NewSession().Put(t.Context(), "k", []byte(parent.Name))
+			r.must(err)
+			r.await("the write", func() bool {
+				item, err := r.client.NewSession().Get(t.Context(), "k", cascade.Local(last.ID), cascade.After(written.Position))
+				return err == nil && string(item.Value) == parent.Name
+			})
+		}
+		if f := load.lap(); f.Reads.Failed+f.Writes.Failed > 0 {
+			fair.Timed(t).Errorf("requests failed: %v, such as %s", f.Failures, f.Failure)
+		}
+		if installed := r.status(last).Counts.Snapshots; installed > 0 {
+			t.Errorf("the orphan installed %d snapshots", installed)
+		}
+		load.finish()
+	})
 }
 
 // forge commits a well-formed entry that no primary wrote to a stopped node's log.

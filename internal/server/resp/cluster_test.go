@@ -8,6 +8,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/fair"
 )
 
 // startCluster returns the RESP addresses of a real cluster.
@@ -67,23 +68,29 @@ func TestRealCluster(t *testing.T) {
 }
 
 func TestPipelinedWritesKeepTheirOrderThroughAFailover(t *testing.T) {
-	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 5, Shards: 1})
-	c := dial(t, cluster.Nodes[4].RESP)
-	c.playAtOnce(`CS.SET k a ID one => [:0 :2]
+	fair.RunShared(t, func(t *testing.T) {
+		cluster := devclustertest.Start(t, devcluster.Options{Nodes: 5, Shards: 1})
+		c := dial(t, cluster.Nodes[4].RESP)
+		c.playAtOnce(`CS.SET k a ID one => [:0 :2]
 		CS.SET k b IFVERSION 0 => -CONFLICT ...
 		CS.SET k c IFVERSION 2 => [:0 :4]
 		CS.SET k a ID one => [:0 :2]
 		CS.GET k => ['c' :0 :4 :4]`)
-	const writes = 20_000
-	go func() { _, _ = io.WriteString(c.Conn, strings.Repeat("CS.INCRBY n 1\r\n", writes)) }()
-	for i := 1; i <= writes && !t.Failed(); i++ {
-		if i == writes/10 {
-			cluster.Nodes[0].Kill()
+		const writes = 20_000
+		go func() { _, _ = io.WriteString(c.Conn, strings.Repeat("CS.INCRBY n 1\r\n", writes)) }()
+		for i := 1; i <= writes && !t.Failed(); i++ {
+			if i == writes/10 {
+				cluster.Nodes[0].Kill()
+			}
+			got := c.receive()
+			if strings.HasPrefix(got, "-UNAVAILABLE ") || strings.HasPrefix(got, "-UNKNOWN ") || strings.HasPrefix(got, "-OVERLOADED ") {
+				fair.Timed(t).Fatalf("increment %d got %s", i, got)
+			}
+			if !strings.HasPrefix(got, fmt.Sprintf("[:%d ", i)) {
+				t.Errorf("increment %d got %s", i, got)
+			}
 		}
-		if got := c.receive(); !strings.HasPrefix(got, fmt.Sprintf("[:%d ", i)) {
-			t.Errorf("increment %d got %s", i, got)
-		}
-	}
+	})
 }
 
 func TestAWatchOnAnAbsentKeyOutlivesItsPrimary(t *testing.T) {

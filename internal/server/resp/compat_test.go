@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/fair"
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/protocol/command"
@@ -33,7 +34,11 @@ func runTool(t *testing.T, input string, argv ...string) string {
 	cmd.Dir, cmd.Stdin = "testdata", strings.NewReader(input)
 	out, err := cmd.CombinedOutput()
 	if err != nil {
-		t.Fatalf("%v: %v\n%s", argv, err, out)
+		judge := testing.TB(t)
+		if strings.Contains(string(out), "its disk hangs") { // A refusal has ended the tool.
+			judge = fair.Timed(t)
+		}
+		judge.Fatalf("%v: %v\n%s", argv, err, out)
 	}
 	return string(out)
 }
@@ -45,7 +50,7 @@ func portOf(addr string) string {
 
 func TestStockClients(t *testing.T) {
 	t.Parallel()
-	driveStockClients(t, startCluster(t))
+	fair.RunShared(t, func(t *testing.T) { driveStockClients(t, startCluster(t)) })
 }
 
 // driveStockClients takes the addresses of at least two nodes or gateways.

@@ -15,22 +15,25 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/fair"
 )
 
 func TestStockClientsThroughGateways(t *testing.T) {
 	t.Parallel()
-	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 6, Regions: 2, Shards: testShards, GatewaysPerRegion: 1})
-	near, far := cluster.Gateways[0].RESP, cluster.Gateways[1].RESP
-	driveStockClients(t, []string{near, far})
-	t.Run("go-redis", func(t *testing.T) { exerciseGoRedis(t, far) })
-	t.Run("the same replies as a node", func(t *testing.T) {
-		commands := randomCommands(1, 1000)
-		want := newFake().connect(t).pipeline(commands...)
-		for i, got := range dial(t, far).pipeline(commands...) {
-			if got != want[i] {
-				t.Fatalf("after %q\n got %s\nwant %s", commands[max(0, i-10):i+1], got, want[i])
+	fair.RunShared(t, func(t *testing.T) {
+		cluster := devclustertest.Start(t, devcluster.Options{Nodes: 6, Regions: 2, Shards: testShards, GatewaysPerRegion: 1})
+		near, far := cluster.Gateways[0].RESP, cluster.Gateways[1].RESP
+		driveStockClients(t, []string{near, far})
+		t.Run("go-redis", func(t *testing.T) { exerciseGoRedis(t, far) })
+		t.Run("the same replies as a node", func(t *testing.T) {
+			commands := randomCommands(1, 1000)
+			want := newFake().connect(t).pipeline(commands...)
+			for i, got := range dial(t, far).pipeline(commands...) {
+				if got != want[i] {
+					t.Fatalf("after %q\n got %s\nwant %s", commands[max(0, i-10):i+1], got, want[i])
+				}
 			}
-		}
+		})
 	})
 }
 

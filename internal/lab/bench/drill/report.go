@@ -175,10 +175,19 @@ func (r *Report) conclude(wrong bench.Wrong, unfinished error) {
 		t.TreeBytesRatio, t.FarBytesRatio = max(t.TreeBytesRatio, round.TreeBytesRatio), max(t.FarBytesRatio, round.FarBytesRatio)
 	}
 	r.Wrong, r.Problems = wrong, bench.Problems(wrong, t.Alarms, unfinished)
-	if gap := max(r.Times["write_gap"].Max, r.Times["healing_write_gap"].Max); gap > longestGap {
-		r.Problems = append(r.Problems, fmt.Sprintf("a shard acknowledged no write for %v, and %v are allowed", gap, longestGap))
+	if problem := r.gapTooLong(); problem != "" {
+		r.Problems = append(r.Problems, problem)
 	}
 	r.Passed = len(r.Problems) == 0
+}
+
+// gapTooLong describes a gap in writes that is over the limit, or returns "".
+func (r *Report) gapTooLong() string {
+	gap := max(r.Times["write_gap"].Max, r.Times["healing_write_gap"].Max)
+	if gap <= longestGap {
+		return ""
+	}
+	return fmt.Sprintf("a shard acknowledged no write for %v, and %v are allowed", gap, longestGap)
 }
 
 // Print writes the report for a reader.
