@@ -25,20 +25,14 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/wait"
 )
 
 var program = flag.String("server", "valkey-server", "the Redis or Valkey to import from")
 
 const isPrimary = "--from-is-primary"
 
-func eventually(t testing.TB, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("never happened: %s", what)
-		}
-	}
-}
+var eventually = wait.Poll{Every: 20 * time.Millisecond, For: 2 * time.Minute}.Until
 
 func freePort(t testing.TB) string {
 	_, port, _ := net.SplitHostPort(devclustertest.FreeAddr(t))

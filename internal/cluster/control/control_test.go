@@ -22,6 +22,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/wait"
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/auth/authtest"
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -46,15 +47,7 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func eventually(t testing.TB, try func() error) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(5 * time.Millisecond) {
-		if err := try(); err == nil || time.Now().After(deadline) {
-			must(t, err)
-			return
-		}
-	}
-}
+var eventually = wait.Poll{Every: 5 * time.Millisecond, For: patience}.UntilNil
 
 // skipFsync keeps other programs' use of the disk out of a test. None here loses power, and hangDisk stands for a slow disk.
 func skipFsync(config *embed.Config) { config.UnsafeNoFsync = true }

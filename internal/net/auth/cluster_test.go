@@ -20,6 +20,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/cluster/control"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/wait"
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/auth/authtest"
 	"github.com/cascade-kv/cascade/internal/net/link"
@@ -41,14 +42,7 @@ func expect(t *testing.T, what string, err error, want string) {
 	}
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("never happened: %s", what)
-		}
-	}
-}
+var eventually = wait.Poll{Every: 20 * time.Millisecond, For: patience}.Until
 
 func start(t *testing.T, o devcluster.Options) *devcluster.Cluster {
 	t.Parallel()

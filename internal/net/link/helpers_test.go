@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/lab/wait"
 	"github.com/cascade-kv/cascade/internal/net/wan"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -114,14 +115,7 @@ func expectNone[T any](t testing.TB, c <-chan T) {
 	}
 }
 
-func eventually(t testing.TB, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("never true: %s", what)
-		}
-	}
-}
+var eventually = wait.Poll{Every: 2 * time.Millisecond, For: patience}.Until
 
 // numbered returns a frame of at least 8 bytes whose every byte depends on i.
 func numbered(i, size int) []byte {

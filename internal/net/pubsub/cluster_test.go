@@ -16,6 +16,7 @@ import (
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/wait"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -29,14 +30,7 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
-		if t.Failed() || time.Now().After(deadline) {
-			t.Fatalf("never happened: %s", what)
-		}
-	}
-}
+var eventually = wait.Poll{Every: 20 * time.Millisecond, For: 2 * time.Minute}.Until
 
 func dial(t *testing.T, addr string) *cascade.Client {
 	client, err := cascade.Dial(t.Context(), addr, cascade.Options{Timeout: time.Minute})

@@ -20,19 +20,13 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/wait"
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
 )
 
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !holds(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out before %s", what)
-		}
-	}
-}
+var eventually = wait.Poll{Every: 10 * time.Millisecond, For: 30 * time.Second}.Until
 
 // launch runs a gateway in this process until stop is called, or the test ends.
 func launch(t *testing.T, o Options) (ready <-chan Description, stop func()) {

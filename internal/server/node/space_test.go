@@ -12,20 +12,14 @@ import (
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/wait"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
 )
 
 // awaitDisk polls until a node's disk has had the effect that a test wants.
-func awaitDisk(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !done(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting until %s", what)
-		}
-	}
-}
+var awaitDisk = wait.Poll{Every: 50 * time.Millisecond, For: 30 * time.Second}.Until
 
 // statusOfAFollower finds a node that is no member of the first shard. It also returns a function that asks which
 // problems status has with that node.

@@ -8,19 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/lab/wait"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-func eventually(t testing.TB, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !holds(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out before %s", what)
-		}
-	}
-}
+var eventually = wait.Poll{Every: 5 * time.Millisecond, For: 20 * time.Second}.Until
 
 // randomCommands returns at least n commands whose replies do not depend on when
 // they run. Those that must be atomic keep to one tag.

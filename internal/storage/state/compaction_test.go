@@ -7,18 +7,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cascade-kv/cascade/internal/lab/wait"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // eventually waits for what the store does in the background.
-func eventually(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !done(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting for %s", what)
-		}
-	}
-}
+var eventually = wait.Poll{Every: time.Millisecond, For: 20 * time.Second}.Until
 
 // An import in key order fills one shard after another. Each flush then overlaps only
 // the one before it, so the files form a staircase that is nowhere more than two deep.

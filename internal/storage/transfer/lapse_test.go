@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+	"github.com/cascade-kv/cascade/internal/lab/wait"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
 )
@@ -49,14 +50,7 @@ func fetchPastMaxAge(t *testing.T, from, to *state.Store, meanwhile, afterwards 
 	return err
 }
 
-func awaitThat(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("waited in vain until %s", what)
-		}
-	}
-}
+var awaitThat = wait.Poll{Every: time.Millisecond, For: time.Minute}.Until
 
 func filesHold(dir string, value []byte) bool {
 	files, _ := filepath.Glob(filepath.Join(dir, "*"))
