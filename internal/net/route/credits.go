@@ -22,11 +22,16 @@ func (c *call) isLate(now shard.Instant) bool {
 }
 
 // awaitingCredit returns a write that has yet to get its credit from p, or nil if id names none.
+// p has certainly not seen its attempt, so that may be refused.
 func (r *Router) awaitingCredit(id wire.CallID, p *peer) *call {
-	if c := r.calls.get(id); c != nil && c.needsCredit() && !c.ticket.Issued() && c.open(p) != nil {
-		return c
+	c := r.calls.get(id)
+	if c == nil || !c.needsCredit() || c.ticket.Issued() {
+		return nil
 	}
-	return nil
+	if a := c.open(p); a == nil || a.stage != queued {
+		return nil
+	}
+	return c
 }
 
 // spendCredits takes the writes that must wait out of the attempts that are about to leave for p, and adds those whose wait is over.

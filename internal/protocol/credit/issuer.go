@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A primary shares these among its links. See wire.Credits.
+	// A primary shares these among the links of servers, and as many among those of clients. See wire.Credits.
 	allSpare = 512
 	allBurst = 2048
 	// leastBurst spares a client in a large crowd the round trips in which it would earn its credits.

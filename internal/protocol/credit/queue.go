@@ -27,7 +27,7 @@ type Write struct {
 	OfShard int
 }
 
-// Sender is a Queue's owner. A write may have ended while it waited, and then neither method does anything.
+// Sender is a Queue's owner. A write may have ended while it waited, and is then neither sent nor refused.
 type Sender interface {
 	// Waits reports that a write still wants to leave on this link.
 	Waits(wire.CallID) bool

@@ -25,7 +25,7 @@ var (
 // A primary reads a link in order, so an answer also shows that all earlier writes have left its queue. Their credits
 // return with it. So a shard whose writes hang holds up no other, and a write that its caller gives up needs no care.
 type Window struct {
-	granted wire.Credits
+	granted wire.Credits // The last that the primary has told.
 
 	sent     uint64  // The last Ticket's number.
 	returned uint64  // Of the latest write whose credit has returned. It is at most sent.
