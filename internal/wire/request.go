@@ -105,7 +105,7 @@ type Request struct {
 	// Forward, if not zero, asks the node to pass a write on to the primary. It is the
 	// newest reading of the node's clock that Deadline rests on.
 	Forward shard.Instant
-	// Late tells a forwarder that the caller has already waited for over a second.
+	// Late tells a forwarder that the caller has already waited for over a second, and a primary that the write is of a backlog.
 	Late bool
 	// Values is for Trace.
 	Values bool

@@ -227,7 +227,7 @@ func (f *forwarder) send(link *forwarderLink) {
 					answeredAt = f.now
 					to.charge(framePrice, 1)
 				}
-				credits, _ := f.issuerOf(p).Grant(&link.account, f.now.sub(since), f.instant())
+				credits, _ := f.issuerOf(p).Grant(&link.account, w.ticket.Late(), f.now.sub(since), f.instant())
 				f.after(delay, func() {
 					link.take(w, credits, r)
 					f.take(w.write, r)

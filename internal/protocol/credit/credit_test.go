@@ -206,3 +206,21 @@ func TestABacklogThatComesInSlowlyIsNoFlood(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+// After a power loss a crowd leaves its backlog with every follower, and then goes back to the usual forwarders. The
+// primary is still slow for other reasons, so that each write waits for about 400 ms however few there are.
+func TestNewWritesOnAFewLinksGoBeforeABacklogOnManyAtASlowPrimary(t *testing.T) {
+	const load, outage = 2500, 6
+	m := newModel(60)
+	m.perStep, m.perWrite, m.hidden = 40*ms, 120*time.Microsecond, 400*ms
+	m.linkOf = func() *modelLink { return m.links[m.random.IntN(6)] }
+	m.now = m.now.Add(outage * time.Second)
+	for i := range 2 * load * outage {
+		m.offer(m.links[i%len(m.links)], time.Second+time.Duration(i)*time.Second/(2*load))
+	}
+	from, to := m.run(load, 10)
+	m.run(0, 3)
+	if got := m.sum(from+3, to); got.confirmed < got.offered*95/100 {
+		t.Errorf("got %+v", got)
+	}
+}

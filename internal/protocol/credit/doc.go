@@ -8,7 +8,7 @@
 // links together keep about 150 ms of the primary's work in its queue. The time from the step to the commit is left out,
 // which the primary reports: a smaller window would not shorten a slow fsync. On top of that, the primary's [Issuer]
 // shares a fixed number of spare credits among its links. They let a link start and grow, draw the busy links' shares
-// together, and keep batches full when every write is slow.
+// together, and keep batches full when every write is slow. Links that bring new writes get most of them.
 //
 // The queue sends writes in order, and those that an outage has left come last. If it has stood for most of a second
 // and still grows, the primary gets more writes than it can take. The queue then sends the newest, and refuses the rest.

@@ -1,70 +1,101 @@
 package credit
 
 import (
-	"math/bits"
+	"math"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
+// A primary shares these among the links of servers, and as many among those of clients. See wire.Credits.
 const (
-	// A primary shares these among the links of servers, and as many among those of clients. See wire.Credits.
 	allSpare = 512
 	allBurst = 2048
 	// leastBurst spares a client in a large crowd the round trips in which it would earn its credits.
 	leastBurst = 32
+	// No link gets more than mostShare of the spare credits, since the first to be answered after a rest seems to be alone.
+	mostShare = 0.25
+	// A link that brings only late writes weighs as if it brought leastWrites prompt ones.
+	leastWrites = 0.25
+	// A link is told its credits again once they have changed by one in spareStep.
+	spareStep = 4
 )
 
 // Issuer is a primary's side of the credits. It is not safe for concurrent use.
 //
-// Busy links end up with rates in proportion to their spare credits. So servers and clients each share a full set, or
+// Busy links end up with rates in proportion to their spare credits. So servers and clients each have their own, or
 // a forwarder would get no more through than one client of a crowd that writes directly.
 type Issuer struct{ servers, clients census }
 
-// census counts the links that write.
+// census weighs the links that write. A link's weight is the square root of its prompt writes in a period.
+// So after an outage the few links that bring new writes go before the many that bring a backlog, and yet the
+// links that would take any rate draw together.
 type census struct {
-	periodEndsAt   shard.Instant
-	links, earlier int // Those that have written in this period, and in the one before.
+	period          int
+	periodEndsAt    shard.Instant
+	weight, earlier float64 // Of all links, in this period and in the one before.
 }
 
 // Account is what an Issuer knows of one link.
 type Account struct {
-	OfServer     bool
-	countedUntil shard.Instant
-	told         wire.Credits
+	OfServer bool
+
+	period          int
+	prompt          int     // Its writes in that period.
+	weight, earlier float64 // Likewise, and in the one before.
+	told            wire.Credits
 }
 
-// count notes a link's write, and returns the number of links.
-func (c *census) count(link *Account, now shard.Instant) int {
+// share notes a link's write, and returns the link's share of the credits.
+func (c *census) share(link *Account, late bool, now shard.Instant) float64 {
 	if now >= c.periodEndsAt {
-		c.earlier = c.links
+		c.period++
+		c.earlier, c.weight = c.weight, 0
 		if now.Sub(c.periodEndsAt) > censusPeriod {
+			c.period++
 			c.earlier = 0
 		}
-		c.links, c.periodEndsAt = 0, now.Add(censusPeriod)
+		c.periodEndsAt = now.Add(censusPeriod)
 	}
-	if link.countedUntil != c.periodEndsAt {
-		link.countedUntil = c.periodEndsAt
-		c.links++
+	if link.period != c.period {
+		link.earlier = 0
+		if link.period == c.period-1 {
+			link.earlier = link.weight
+		}
+		link.period, link.prompt, link.weight = c.period, 0, 0
 	}
-	return max(c.links, c.earlier)
+	if !late {
+		link.prompt++
+	}
+	weight := math.Sqrt(leastWrites + float64(link.prompt))
+	c.weight += weight - link.weight
+	link.weight = weight
+	return (link.weight + link.earlier) / (c.weight + c.earlier)
 }
 
 // Grant comes before the confirmation of a link's write, which has taken so long from its step until its commit.
-// It returns the link's credits, and whether those have changed.
-func (i *Issuer) Grant(to *Account, commit time.Duration, now shard.Instant) (_ wire.Credits, changed bool) {
-	peers := &i.clients
+// It returns the link's credits, and whether those have changed. Small changes are left out, so a steady load needs no messages.
+func (i *Issuer) Grant(to *Account, late bool, commit time.Duration, now shard.Instant) (_ wire.Credits, changed bool) {
+	pool := &i.clients
 	if to.OfServer {
-		peers = &i.servers
+		pool = &i.servers
 	}
-	// The figures are rounded, so that a steady load needs no messages.
-	links := 1 << bits.Len(uint(peers.count(to, now)-1))
-	credits := wire.Credits{Spare: max(allSpare/links, 1), Burst: max(allBurst/links, leastBurst), Commit: min(commit, mostCommit)}
-	if (credits.Commit - to.told.Commit).Abs() < commitStep {
-		credits.Commit = to.told.Commit
+	share, credits := pool.share(to, late, now), to.told
+	spare := max(int(min(share, mostShare)*allSpare), 1)
+	credits.Spare, credits.Burst = rounded(spare, credits.Spare), rounded(max(int(share*allBurst), leastBurst), credits.Burst)
+	if commit = min(commit, mostCommit); (commit - credits.Commit).Abs() >= commitStep {
+		credits.Commit = commit
 	}
 	changed = credits != to.told
 	to.told = credits
 	return credits, changed
+}
+
+// rounded returns the figure that was told before, if that is near enough to the present one.
+func rounded(present, told int) int {
+	if max(present-told, told-present)*spareStep > told {
+		return present
+	}
+	return told
 }

@@ -47,6 +47,7 @@ type tally struct {
 type model struct {
 	perStep, perFrame, perWrite time.Duration
 	sync                        time.Duration // From a write's step until it has committed.
+	hidden                      time.Duration // How long a write waits before the primary reads it, whatever the load.
 	unbounded                   bool          // Senders ignore their credits.
 	linkOf                      func() *modelLink
 	shardOf                     func() int              // Nil spreads the writes evenly.
@@ -136,7 +137,7 @@ func (m *model) offer(l *modelLink, age time.Duration) {
 	l.waiting[w.id] = w
 	l.open[w.shard]++
 	if m.unbounded {
-		l.Send(w.id, l.spend(m.now))
+		l.Send(w.id, l.spend(false, m.now))
 	} else if ticket := l.Add(Write{ID: w.id, Deadline: w.came.Add(timeout), Late: age > inTime, OfShard: l.open[w.shard]}, m.now); ticket.Issued() {
 		l.Send(w.id, ticket)
 	}
@@ -152,6 +153,9 @@ func (l *modelLink) Send(id wire.CallID, ticket Ticket) {
 		w.frame, l.sentAt = true, m.now
 	}
 	due := m.now.Add(l.trip / 2)
+	if l.sent > 1 { // The first finds the primary still idle.
+		due = due.Add(m.hidden)
+	}
 	m.arriving[due] = append(m.arriving[due], w)
 }
 
@@ -199,7 +203,7 @@ func (m *model) step() {
 func (m *model) answer() {
 	for _, w := range m.answering[m.now] {
 		l, t, took := w.link, m.tallyOf(w), m.now.Sub(w.came)
-		credits, _ := m.issuer.Grant(&l.account, w.commit, m.now)
+		credits, _ := m.issuer.Grant(&l.account, w.ticket.Late(), w.commit, m.now)
 		l.Granted(credits)
 		l.Confirmed(w.ticket, m.now)
 		switch {

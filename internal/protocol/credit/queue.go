@@ -62,6 +62,7 @@ type Queue struct {
 type waiter struct {
 	id              wire.CallID
 	since, deadline shard.Instant
+	late            bool // Set as it leaves.
 }
 
 // Len returns how many writes wait, counting some that have ended.
@@ -80,7 +81,7 @@ func (q *Queue) Add(w Write, now shard.Instant) Ticket {
 	}
 	if q.Len() == 0 && q.hasRoom(kind, now) {
 		q.level = 0
-		return q.spend(now)
+		return q.spend(w.Late, now)
 	}
 	switch own := (waiter{id: w.ID, since: now, deadline: w.Deadline}); kind {
 	case late:
@@ -129,7 +130,7 @@ func (q *Queue) Serve(s Sender, now shard.Instant) {
 		case next.since < now && q.lacksTime(next, now):
 			s.Refuse(next.id, NoTime)
 		default:
-			s.Send(next.id, q.spend(now))
+			s.Send(next.id, q.spend(next.late, now))
 		}
 	}
 	if q.flooded(now) { // This comes last, since the sender's own delay may be all that a write has waited for.
@@ -155,12 +156,21 @@ func (q *Queue) lacksTime(w waiter, now shard.Instant) bool {
 	return w.deadline.Sub(now) < q.latency() && q.wasSlow(now) && q.Delivers(now)
 }
 
+// lateMayLeave reports that a late write has credit that no other wants, or that it is owed one of theirs.
+func (q *Queue) lateMayLeave(now shard.Instant) bool {
+	if q.passed >= lateOneIn-1 {
+		return q.hasRoom(ofBusyShard, now)
+	}
+	return q.prompt() == 0 && q.hasRoom(late, now)
+}
+
 // next takes the write whose turn it is, if there is credit for it.
 func (q *Queue) next(now shard.Instant) (_ waiter, ok bool) {
-	lateTurn := len(q.late) > 0 && (q.prompt() == 0 || q.passed >= lateOneIn-1)
-	if lateTurn && q.hasRoom(late, now) {
+	if len(q.late) > 0 && q.lateMayLeave(now) {
 		q.passed = 0
-		return heap.Pop(&q.late).(waiter), true
+		next := heap.Pop(&q.late).(waiter)
+		next.late = true
+		return next, true
 	}
 	line, kind := &q.busy, ofBusyShard
 	if len(q.quiet) > 0 {

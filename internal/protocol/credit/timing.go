@@ -11,7 +11,7 @@ const (
 	slowFor     = time.Second
 	standingGap = 200 * time.Millisecond
 	standsAfter = 500 * time.Millisecond
-	// A primary that has confirmed nothing for stalledAfter, beyond the link's trip, has stopped.
+	// A primary that has confirmed nothing for stalledAfter, beyond its usual commit, has stopped.
 	stalledAfter = 800 * time.Millisecond
 
 	// A write's time from its step to its commit is no queue, up to mostCommit. Beyond that a member must be falling behind.
@@ -34,7 +34,7 @@ const (
 	// refused after floodWait, which outlasts the time between two batches of answers. It ends
 	// floodLife after the last refusal, or once the link is no longer slow.
 	floodAfter = 600 * time.Millisecond
-	floodWait  = 200 * time.Millisecond
+	floodWait  = 150 * time.Millisecond
 	floodLife  = 10 * time.Second
 
 	// ReviewGap is how often a queue that is not empty must be served, even if no answer comes.

@@ -8,11 +8,18 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// mostGrowth bounds the factor by which a window grows in one round trip.
-const mostGrowth = 2
+// In one round trip, a window grows at most by the factor mostGrowth, and loses at most the share mostLost.
+const (
+	mostGrowth = 2
+	mostLost   = 0.3
+)
 
-// Late writes leave one in promptShare of the earned credits to the others.
+// Late writes leave one in promptShare of the earned credits to the others, and half of the spare ones.
 const promptShare = 4
+
+// A server's new writes always have leastWindow times its spare credits. A starved primary delays writes
+// however few they are, and its steps must stay full then.
+const leastWindow = 5
 
 // A link has these until its primary has granted others. A server speaks for many clients, and there are few servers.
 var (
@@ -25,7 +32,8 @@ var (
 // A primary reads a link in order, so an answer also shows that all earlier writes have left its queue. Their credits
 // return with it. So a shard whose writes hang holds up no other, and a write that its caller gives up needs no care.
 type Window struct {
-	granted wire.Credits // The last that the primary has told.
+	ofServer bool
+	granted  wire.Credits // The last that the primary has told.
 
 	sent     uint64  // The last Ticket's number.
 	returned uint64  // Of the latest write whose credit has returned. It is at most sent.
@@ -48,16 +56,20 @@ type Window struct {
 type Ticket struct {
 	number uint64
 	leftAt shard.Instant
+	late   bool
 	needed bool // The window was at least half full, so it may grow.
 }
 
 // Issued reports that t is not the zero Ticket.
 func (t Ticket) Issued() bool { return t.number != 0 }
 
+// Late reports that the write was one of a backlog, which the primary must be told.
+func (t Ticket) Late() bool { return t.late }
+
 // NewWindow returns the window of a new link, given its round trip by the layout's distances.
 func NewWindow(trip time.Duration, ofServer bool) Window {
 	if ofServer {
-		return Window{granted: serverCredits, listedTrip: trip}
+		return Window{ofServer: true, granted: serverCredits, listedTrip: trip}
 	}
 	return Window{granted: clientCredits, listedTrip: trip}
 }
@@ -91,7 +103,7 @@ func (w *Window) stands() bool {
 
 // stalled reports that the primary has stopped confirming writes.
 func (w *Window) stalled(now shard.Instant) bool {
-	return w.owedSince != 0 && now.Sub(w.owedSince) > stalledAfter
+	return w.owedSince != 0 && now.Sub(w.owedSince) > stalledAfter+w.granted.Commit
 }
 
 // Delivers reports that the primary has lately confirmed a write.
@@ -118,22 +130,31 @@ func (w *Window) hasRoom(kind writeKind, now shard.Instant) bool {
 		w.returned = max(w.returned, w.refused)
 		return true
 	}
-	size := int(w.earned) + w.granted.Spare
+	return w.inFlight() < w.size(kind, now)
+}
+
+func (w *Window) size(kind writeKind, now shard.Instant) int {
+	spare := w.granted.Spare
+	size := int(w.earned) + spare
 	switch {
 	case w.Refusing(now):
-		size = w.granted.Spare
+		return min(spare, serverCredits.Spare)
 	case kind == late:
-		size -= int(w.earned) / promptShare
+		return size - int(w.earned)/promptShare - spare/2
 	case !w.slow(now):
 		size += w.granted.Burst
-	case kind == ofQuietShard:
-		size += w.granted.Spare
 	}
-	return w.inFlight() < size
+	if w.ofServer {
+		size = max(size, leastWindow*spare)
+	}
+	if kind == ofQuietShard {
+		size += spare
+	}
+	return size
 }
 
 // spend takes a credit for a write that leaves now.
-func (w *Window) spend(now shard.Instant) Ticket {
+func (w *Window) spend(late bool, now shard.Instant) Ticket {
 	if w.inFlight() == 0 {
 		w.inFlightSince = now
 	}
@@ -142,7 +163,7 @@ func (w *Window) spend(now shard.Instant) Ticket {
 	}
 	w.sent++
 	w.sentAt = now
-	return Ticket{number: w.sent, leftAt: now, needed: float64(2*w.inFlight()) > w.earned+1}
+	return Ticket{number: w.sent, leftAt: now, late: late, needed: float64(2*w.inFlight()) > w.earned+1}
 }
 
 // Confirmed takes the primary's confirmation of a write. Only a standing queue or a flood makes the window smaller,
@@ -159,7 +180,7 @@ func (q *Queue) Confirmed(t Ticket, now shard.Instant) {
 	}
 	size := w.earned + float64(w.granted.Spare) - 0.5 // On average, a fraction of a credit is of no use.
 	// Over one round trip, this makes earned the whole window times the kept delay over the true one.
-	gain := min(float64(w.unqueued()+keptQueue)/float64(took), mostGrowth) - w.earned/size
+	gain := max(min(float64(w.unqueued()+keptQueue)/float64(took), mostGrowth)-w.earned/size, -mostLost)
 	if gain > 0 && t.needed || gain < 0 && (w.stands() || q.flooded(now)) {
 		w.earned = max(w.earned+gain, 0)
 	}

@@ -12,9 +12,9 @@ import (
 const longestLine = 400 * time.Millisecond
 
 // grantCredits runs inside a step, before the confirmation of a write that had its own step at takenAt.
-func (c *client) grantCredits(takenAt shard.Instant) {
+func (c *client) grantCredits(takenAt shard.Instant, late bool) {
 	e := &c.node.engine
-	credits, changed := e.issuer.Grant(&c.account, e.beganAt.Sub(takenAt), e.beganAt)
+	credits, changed := e.issuer.Grant(&c.account, late, e.beganAt.Sub(takenAt), e.beganAt)
 	if changed && c.level >= shard.Level5 {
 		c.answerInStep(credits.Response())
 	}
