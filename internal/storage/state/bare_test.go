@@ -117,3 +117,17 @@ func BenchmarkNewExpiries(b *testing.B) {
 		}
 	}
 }
+
+func TestAWriteIsGivenNoBareRow(t *testing.T) {
+	s, key := openWithColdRow(t, "k", "value"), []byte("k")
+	write(t, s, 0, newExpiry("k", "value", 7))
+	if row, err := s.InMemory().Lookup(0, key); !errors.Is(err, ErrOnDisk) {
+		t.Fatalf("memory gave %+v and %v for a row whose value is on disk", row, err)
+	}
+	_, err := s.Lookup(0, key)
+	check(t, err)
+	row, err := s.InMemory().Lookup(0, key)
+	if check(t, err); describe(row) != `"k"="value"@2/7 ` || row.Type != shard.TypeString {
+		t.Errorf("after a worker's read, memory gave %+v", row)
+	}
+}

@@ -209,6 +209,21 @@ func (m *machine) checkCached(t *rapid.T, id shard.ID) {
 }
 
 // checkAll compares all that can be read with the model.
+// checkInMemory reads as the evaluation of a write does.
+func (m *machine) checkInMemory(t *rapid.T, id shard.ID) {
+	for _, key := range modelKeys {
+		got, err := m.store.InMemory().Lookup(id, key)
+		if errors.Is(err, ErrOnDisk) {
+			continue
+		}
+		check(t, err)
+		want := m.now(id).rows[string(key)]
+		if want.Key = key; !sameRows(got, want) {
+			t.Fatalf("memory has %.200s, want %.200s", describe(got), describe(want))
+		}
+	}
+}
+
 func (m *machine) checkAll(t *rapid.T) {
 	for _, id := range modelShards {
 		v := m.now(id)
@@ -216,6 +231,7 @@ func (m *machine) checkAll(t *rapid.T) {
 			t.Fatalf("applied %v at %d, want %v", point, time, v.progress)
 		}
 		m.checkCached(t, id)
+		m.checkInMemory(t, id)
 		rows, position, err := m.store.Get(id, modelKeys, nil, &Arena{})
 		check(t, err)
 		for i, key := range modelKeys {

@@ -39,7 +39,7 @@ func (s *Store) cachedRow(id shard.ID, key []byte) (shard.Row, error) {
 	sh.mu.RLock()
 	s.fromMemory(sh, &row, &arena)
 	sh.mu.RUnlock()
-	if row.Version == onDisk {
+	if needsDisk(&row) {
 		return shard.Row{}, ErrOnDisk
 	}
 	return row, nil
