@@ -131,6 +131,6 @@ That is 1 to 12% more, where an earlier build paid a fifth. The reason that rema
 ## Open questions
 
 - **Shards that rest** have since been built. [Their entry](shards-that-rest.md) has the figures.
-- **One claim and one inquiry.** These now share frames and are asked once, but each shard still has its own message, intent and record in the control store. That is 1 to 5 µs a shard and node. It matters only above a thousand shards.
+- **One claim and one inquiry.** A frame [now has each only once](one-claim-for-a-cohort.md). When this was written, they shared frames and were asked once, but each shard still has its own message, intent and record in the control store. That is 1 to 5 µs a shard and node. It matters only above a thousand shards.
 - **The index.** After a power loss on 0.15 cores, one shard takes writes after 19 s. Of 86, the first do after 10 s and the last after 31 s, because the first ones' writes compete with the others' index. Reading it while the recovery waits [gained little](index-after-a-restart.md).
 - **Each shard still keeps its own suspicion, turn and search.** They agree because they start in the same step and look at the same peers, and S17 repairs what is left. Holding them in the cohort would make a tick's cost independent of its size.
