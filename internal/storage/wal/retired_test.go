@@ -260,9 +260,9 @@ func (w openWatcher) OpenReadWrite(path string, category vfs.DiskWriteCategory, 
 	return w.FS.OpenReadWrite(path, category, opts...)
 }
 
-// BenchmarkLongLog opens logs of 0.26, 1.3 and 4 GB, whose state holds everything, and then reads the oldest part as a parent does.
+// BenchmarkLongLog opens logs of 0.26, 1.3 and 2.8 GB, whose state holds everything, and then reads the oldest part as a parent does.
 func BenchmarkLongLog(b *testing.B) {
-	for _, entries := range []int{750_000, 3_800_000, 12_000_000} {
+	for _, entries := range []int{750_000, 3_800_000, 8_000_000} {
 		b.Run(fmt.Sprint(entries, " entries"), func(b *testing.B) {
 			read := new(atomic.Int64)
 			opts := Options{FS: countingFS{vfs.Default, read}, Dir: b.TempDir(), Keep: time.Hour, Durable: func(shard.ID) shard.Position { return 1 << 50 }}
