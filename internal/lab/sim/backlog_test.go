@@ -1,6 +1,9 @@
 package sim
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 // Each shard's backlog fits in one turn, so the shards that still wait have not moved at all.
 func TestARegionWaitsForItsHeadThroughTheLastRoundOfTurns(t *testing.T) {
@@ -73,5 +76,33 @@ func TestT5ABusyMemberBringsARegionUpToDate(t *testing.T) {
 		mend
 		within 10s eu-central.fresh=16
 		expect epoch=1
+	`)
+}
+
+// Two of the three followers return, so most of those that advance are far behind.
+func TestT5WritesAreNotThrottledForFollowersThatReturn(t *testing.T) {
+	tell(t, `
+		cluster nodes=6 regions=3
+		inlet eu-west 2
+		load 5ms 2000
+		isolate eu-west
+		advance 20s
+		mend
+	`+strings.Repeat("put k=v => !OVERLOADED\nadvance 130ms\n", 40)+`
+		within 10s eu-west.serving=yes
+		expect installed=none
+	`)
+}
+
+func TestT5WritesAreThrottledForFollowersThatReturnAndLoseGround(t *testing.T) {
+	tell(t, `
+		cluster nodes=6 regions=3
+		load 10ms 10000
+		isolate eu-west
+		advance 8s
+		inlet eu-west 1
+		mend
+		within 60s eu-west.serving=yes
+		expect installed=none
 	`)
 }

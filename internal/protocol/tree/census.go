@@ -2,8 +2,10 @@ package tree
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // census adds up how many followers lag, on the way up the tree, so that a primary
@@ -30,7 +32,7 @@ func (s *census) add(b *Branch) {
 		up = b.parent.peer
 		if now.Sub(b.fedAt) < laggingAfter {
 			s.advancing = true
-			s.lagging = s.lagging || b.copy.Proven() != 0 && now.Sub(b.copy.Proven()) > b.usual+laggingAfter
+			s.lagging = b.lagsForItsLoad() || s.lagging
 		}
 	} else if b.pastGrace() && b.last != "" {
 		// It has stopped its feed for its disk's sake, and its last parent must hear so.
@@ -40,6 +42,39 @@ func (s *census) add(b *Branch) {
 	if up != nil && !slices.Contains(s.above, up) {
 		s.above = append(s.above, up)
 	}
+}
+
+// comeback is where a copy stood when its feed resumed after an absence. It is zero once the copy has caught up or lost ground.
+type comeback struct {
+	at     shard.Instant
+	logged shard.LogTime
+}
+
+// noteComeback comes before a feed is noted in fedAt.
+func (b *Branch) noteComeback() {
+	now := b.host.Now
+	if absent := now.Sub(max(b.fedAt, b.copy.Proven())) > shard.MaxAge; absent {
+		_, logged := b.host.State.Applied(b.copy.ID)
+		b.comeback = comeback{now, logged}
+	}
+}
+
+// lagsForItsLoad reports that the copy is behind, and that only fewer writes would help. One that was away is behind
+// whatever the load, and would throttle everybody for as long as it catches up (T5). So it counts only once it has lost ground.
+func (b *Branch) lagsForItsLoad() bool {
+	now, proven := b.host.Now, b.copy.Proven()
+	lags := proven != 0 && now.Sub(proven) > b.usual+laggingAfter
+	if b.comeback.at != 0 && (!lags || b.hasLostGround()) {
+		b.comeback = comeback{}
+	}
+	return lags && b.comeback.at == 0
+}
+
+// hasLostGround allows for shards that take turns, and for a long link that starts slowly.
+func (b *Branch) hasLostGround() bool {
+	_, logged := b.host.State.Applied(b.copy.ID)
+	moved := time.Duration(logged-b.comeback.logged) * time.Millisecond
+	return b.host.Now.Sub(b.comeback.at)-moved > shard.MaxAge
 }
 
 // Tick comes after the Tick of every Branch.

@@ -29,6 +29,7 @@ type upstream struct {
 	pace        wire.Pace
 	overdrawn   int // Bytes offered since the disk fell behind.
 	standstill  standstill
+	comeback    comeback
 	inflow      inflow
 	pausedUntil shard.Instant // For a flood.
 	// usual is how old the parent's proofs are when they arrive, at best.
@@ -157,6 +158,7 @@ func (b *Branch) confirm(from *peer.Peer, m *wire.Feed) {
 			b.host.Counts.Returns++
 		}
 	}
+	b.noteComeback()
 	b.why, b.last, b.parentBoot, b.pace, b.fedAt = "", from.ID, from.Boot, m.Pace, b.host.Now
 	b.rebuild.unfed = false
 	if len(m.Entries) > 0 {
