@@ -29,6 +29,7 @@ Writes had met [the same problem](after-an-outage.md#new-writes-go-first).
 | A fixed share of the pile in flight | A share that suits a near reader takes half a minute at a far one. Not built. |
 | **Late reads wait in the client, and leave through a window that follows their delay** | Chosen (`route/backlog.go`). It also takes back the reads that have queued behind a dial. |
 | The same, with reads late from 256 ms and not from a second | I expected the last second's reads to matter. It gained nothing that three runs could show, so it was left out. |
+| The same, with no quick hedge while late reads are in flight | The nodes of the large run had answered about a fifth more reads than the clients took, and the window's queue is longer than the wait before a hedge. But 99% came after 6, 16 and 11 s, against 7, 6 and 7 without it, in alternating runs. The first two were a little better in their first seconds. It was committed and taken out again. |
 
 ## Figures
 

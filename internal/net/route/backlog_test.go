@@ -149,26 +149,3 @@ func TestTheWindowOfLateReadsFollowsTheirQueue(t *testing.T) {
 		t.Errorf("a caller far outside the regions got room for %v", got)
 	}
 }
-
-func TestNoReadIsHedgedQuicklyWhileLateOnesFillTheNodes(t *testing.T) {
-	t.Parallel()
-	r := New(newFakeCluster(t).layout.Load(), Options{Region: "near"})
-	defer r.Close()
-	r.mu.Lock()
-	defer r.unlock()
-	now := r.now()
-	begin := func() (c *call, hedgedAfter time.Duration) {
-		c = r.newCall(get("k"), Plan{}, make(waiter, 1), now)
-		r.start(c, now)
-		return c, r.agenda.calls[c.slot].due.Sub(now)
-	}
-	late, _ := begin()
-	r.keepBack(late, now)
-	if _, after := begin(); after <= lateQueue+hedgeDelay {
-		t.Errorf("beside a late read, a new one is hedged after %v", after)
-	}
-	r.abandon(late, ErrClosed)
-	if _, after := begin(); after >= lateQueue {
-		t.Errorf("with no late read left, a new one is hedged after %v", after)
-	}
-}

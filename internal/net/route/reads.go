@@ -181,10 +181,9 @@ func hedgeAt(now shard.Instant, patience time.Duration) shard.Instant {
 }
 
 func (r *Router) startRead(c *call, now shard.Instant) {
-	g := r.readersOf(c.shard, now)
-	p := r.reader(g, now)
+	p := r.reader(r.readersOf(c.shard, now), now)
 	leaves := r.send(c, p, now, c.verb == wire.Get || c.verb == wire.Scan)
-	r.schedule(c, hedgeAt(leaves, patience(p, c.verb, c.maxAge)+g.backlog.extraPatience()), now)
+	r.schedule(c, hedgeAt(leaves, patience(p, c.verb, c.maxAge)), now)
 }
 
 // hedge adds an attempt to a read that is slow, refused or rested. Only the group's
