@@ -53,7 +53,7 @@ The aim was a gap of at most 2 s, every read served, and an excess lag within 10
 
 So the gap after a primary's death is at the aim and not under it, and the lag after a secondary's pause misses it by 7 to 35 ms.
 In two more runs of the second kind, calm writes were already 550 ms late, for a reason that was not found. One gave no result, and the other a gap of 3.0 s.
-In half of the runs, the throttled primary handed over within 12 s of the fault, because its machine seemed full. That raised the p99 of those 12 s to between 280 and 480 ms.
+In three of the seven runs, the throttled primary handed over within 12 s of the fault, because its machine seemed full. That raised the p99 of those 12 s to between 280 and 480 ms.
 
 Of a gap of 2 s, the wait before suspecting is 0.6 s, and the takeover with its joiner 0.2 to 0.5 s. The rest is the trips to the furthest region, and the backlog on a member with a tenth of its time to spare.
 A member's links take 10 s to open, so a second failure within that time still pays for handshakes.
