@@ -32,7 +32,12 @@ type ClientOptions struct {
 	Spare bool
 	// Silence ends a dial that has had no greeting or notice in this time. The default is 5 s from connecting.
 	Silence time.Duration
+	// Connect, if set, replaces TCP. It is for tests in virtual time.
+	Connect Connector
 }
+
+// Connector opens a connection to an address.
+type Connector func(ctx context.Context, addr string) (net.Conn, error)
 
 // DialClient connects to a node as a client. ctx bounds only the dial.
 func DialClient(ctx context.Context, addr string, o ClientOptions) (*Conn, Welcome, error) {
@@ -56,7 +61,7 @@ func (o ClientOptions) dialer(addr string, kind Kind) dialer {
 	if o.From != nil {
 		hello.Node = o.From.options.Self
 	}
-	return dialer{addr: addr, hello: hello, credentials: o.Credentials, connectTimeout: handshakeTimeout, faultsOf: o.From, inLine: o.InLine, silence: o.Silence}
+	return dialer{addr: addr, hello: hello, credentials: o.Credentials, connectTimeout: handshakeTimeout, faultsOf: o.From, inLine: o.InLine, silence: o.Silence, connector: o.Connect}
 }
 
 type dialer struct {
@@ -69,6 +74,14 @@ type dialer struct {
 	peerOf         *Mesh         // Nil for a client.
 	inLine         func(Notice)  // May be nil.
 	silence        time.Duration // See ClientOptions.
+	connector      Connector     // Nil for TCP.
+}
+
+func (d dialer) connect(ctx context.Context) (net.Conn, error) {
+	if d.connector != nil {
+		return d.connector(ctx, d.addr)
+	}
+	return resolve.System.Dial(ctx, &net.Dialer{Timeout: d.connectTimeout}, d.addr)
 }
 
 func (d dialer) dial(ctx context.Context) (net.Conn, Welcome, error) {
@@ -92,7 +105,7 @@ func (d dialer) dial(ctx context.Context) (net.Conn, Welcome, error) {
 			return nil, Welcome{}, fmt.Errorf("connect to %s: %w", d.addr, context.Cause(ctx))
 		}
 	}
-	tcp, err := resolve.System.Dial(ctx, &net.Dialer{Timeout: d.connectTimeout}, d.addr)
+	tcp, err := d.connect(ctx)
 	if err != nil {
 		return nil, Welcome{}, cmp.Or(context.Cause(ctx), err)
 	}

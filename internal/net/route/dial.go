@@ -101,7 +101,7 @@ func describe(ctx context.Context, addr string, opts Options, have *placement.La
 	failed := func(err error) description {
 		return description{err: connectionError(addr, cmp.Or(ctx.Err(), err))}
 	}
-	o := link.ClientOptions{Region: opts.Region, Credentials: opts.Credentials, Operator: opts.Operator, Silence: dialTimeout}
+	o := link.ClientOptions{Region: opts.Region, Credentials: opts.Credentials, Operator: opts.Operator, Silence: dialTimeout, Connect: opts.Connect}
 	if !opts.Operator {
 		o.InLine = func(notice link.Notice) { began, told = time.Now(), true; inLine(notice) }
 	}

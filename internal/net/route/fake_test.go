@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/lab/memnet"
 	"github.com/cascade-kv/cascade/internal/lab/wait"
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -98,11 +99,12 @@ func (n *fakeNode) seen() []shard.Write {
 // fakeCluster is one group on loopback. Nodes n0 to n2 are the first sync set and
 // n3 to n5 follow, all in region near; n6 and n7 follow in region far.
 type fakeCluster struct {
-	nodes  []*fakeNode
-	void   string // An address that never answers.
-	layout atomic.Pointer[placement.Layout]
-	config atomic.Pointer[shard.Config] // Of every shard.
-	ahead  atomic.Int64                 // Milliseconds, of its time of day.
+	nodes   []*fakeNode
+	void    string // An address that never answers.
+	layout  atomic.Pointer[placement.Layout]
+	config  atomic.Pointer[shard.Config] // Of every shard.
+	ahead   atomic.Int64                 // Milliseconds, of its time of day.
+	connect link.Connector               // Nil on loopback.
 }
 
 func (f *fakeCluster) timeOfDay() shard.WallTime {
@@ -120,7 +122,17 @@ func newFakeCluster(t testing.TB) *fakeCluster { return newFakeClusterOf(t, 8) }
 
 // newFakeClusterOf puts the nodes past n7 in region far too.
 func newFakeClusterOf(t testing.TB, nodes int) *fakeCluster {
-	f := &fakeCluster{void: listen(t).Addr().String()}
+	return newFakeClusterOn(t, nodes, listen, nil)
+}
+
+// newVirtualCluster is for the virtual time of testing/synctest.
+func newVirtualCluster(t testing.TB) *fakeCluster {
+	network := new(memnet.Network)
+	return newFakeClusterOn(t, 8, network.Listen, network.Connect)
+}
+
+func newFakeClusterOn(t testing.TB, nodes int, listen func(testing.TB) net.Listener, connect link.Connector) *fakeCluster {
+	f := &fakeCluster{void: listen(t).Addr().String(), connect: connect}
 	layout := &placement.Layout{
 		Cluster: "fake", Version: 1, Groups: make([]placement.Group, 1),
 		Distances: placement.Distances{Regions: []shard.Region{"near", "far"}, RTT: [][]float64{{0, 5}, {5, 0}}},
@@ -145,7 +157,7 @@ func newFakeClusterOf(t testing.TB, nodes int) *fakeCluster {
 	}
 	f.layout.Store(layout)
 	for i, n := range f.nodes {
-		n.forwarder = New(layout, Options{Region: layout.Distances.Regions[min(i/6, 1)], Self: n.id, Forwarder: true})
+		n.forwarder = New(layout, Options{Region: layout.Distances.Regions[min(i/6, 1)], Self: n.id, Forwarder: true, Connect: connect})
 		t.Cleanup(n.forwarder.Close)
 	}
 	f.elect(1, "n0", "n1", "n2")
@@ -255,6 +267,7 @@ func (f *fakeCluster) answer(n *fakeNode, req *wire.Request, response *wire.Resp
 }
 
 func (f *fakeCluster) dial(t testing.TB, opts Options) *Router {
+	opts.Connect = f.connect
 	r, err := Dial(t.Context(), []string{f.layout.Load().Nodes[min(5, len(f.nodes)-1)].Addr}, opts)
 	if err != nil {
 		t.Fatal(err)

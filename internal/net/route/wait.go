@@ -2,7 +2,6 @@ package route
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -39,8 +38,6 @@ func Await[T any](ctx context.Context, r *Router, done <-chan T, calls ...wire.C
 // waiter hands a Result to a blocked caller.
 type waiter chan Result
 
-var waiters = sync.Pool{New: func() any { return make(waiter, 1) }}
-
 func (w waiter) Receive(r *Result) { w <- r.Clone() }
 
 // Do submits a request and waits for its end. The Result is the caller's to keep.
@@ -53,7 +50,10 @@ func (r *Router) Do(ctx context.Context, req *wire.Request, plan Plan) Result {
 	if len(req.Queries) > 0 {
 		plan.Audience = AudienceOf(ctx)
 	}
-	w := waiters.Get().(waiter)
-	defer waiters.Put(w)
+	w, spare := r.waiters.Get().(waiter)
+	if !spare {
+		w = make(waiter, 1)
+	}
+	defer r.waiters.Put(w)
 	return Await(ctx, r, w, r.Submit(req, plan, w))
 }

@@ -26,6 +26,10 @@ func dial(t testing.TB, addr string) *client {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return clientOn(t, socket)
+}
+
+func clientOn(t testing.TB, socket net.Conn) *client {
 	t.Cleanup(func() { _ = socket.Close() })
 	c := &client{t: t, Conn: socket, replies: bufio.NewReader(socket)}
 	c.extendDeadline()

@@ -42,16 +42,20 @@ func newFake() *fakeCluster {
 
 // serve starts a server on f, and returns it with its address.
 func (f *fakeCluster) serve(t testing.TB, opts Options) (*Server, string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f.serveOn(t, listener, opts), listener.Addr().String()
+}
+
+func (f *fakeCluster) serveOn(t testing.TB, listener net.Listener, opts Options) *Server {
 	opts.Node, opts.Cluster, opts.Shards = "n0", "test", testShards
 	if opts.Router == nil {
 		opts.Router = f
 	}
 	if opts.Local == nil {
 		opts.Local = f
-	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
 	}
 	s := NewServer(opts)
 	served := make(chan error, 1)
@@ -61,7 +65,7 @@ func (f *fakeCluster) serve(t testing.TB, opts Options) (*Server, string) {
 			t.Error("Serve failed")
 		}
 	})
-	return s, listener.Addr().String()
+	return s
 }
 
 func (f *fakeCluster) connect(t testing.TB) *client {

@@ -20,6 +20,8 @@ const (
 	recheckAfter = 100 * time.Millisecond
 	// maxSamples bounds the attempts to read two clocks with no pause between.
 	maxSamples = 8
+	// virtualStart is where testing/synctest starts the wall clock: at the year 2000.
+	virtualStart = 946684800 * time.Second
 )
 
 var system = newClock(runtimeClocks(time.Now()), sinceBoot)
@@ -78,6 +80,9 @@ func newClock(cheap func() (awake, wall time.Duration), boot func() time.Duratio
 
 func (c *clock) now() shard.Instant {
 	awake, wall := c.cheap()
+	if awake < 0 { // Only the virtual time of testing/synctest lies before the process began.
+		return shard.Instant(origin + wall - virtualStart)
+	}
 	cal := c.last.Load()
 	if awake-cal.at > recheckAfter || (wall-awake-cal.skew).Abs() > maxSkew {
 		cal = c.calibrate()

@@ -3,6 +3,7 @@ package clock
 import (
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -74,5 +75,20 @@ func BenchmarkNow(b *testing.B) {
 func BenchmarkSystemCall(b *testing.B) {
 	for b.Loop() {
 		sinceBoot()
+	}
+}
+
+func TestNowFollowsVirtualTimeAndLeavesRealTimeAlone(t *testing.T) {
+	const slept = 1000 * time.Hour
+	before := Now()
+	synctest.Test(t, func(t *testing.T) {
+		began := Now()
+		time.Sleep(slept)
+		if passed := Now().Sub(began); passed != slept {
+			t.Errorf("%v passed", passed)
+		}
+	})
+	if passed := Now().Sub(before); passed < 0 || passed >= slept {
+		t.Errorf("%v of real time passed", passed)
 	}
 }
