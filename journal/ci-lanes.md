@@ -16,3 +16,5 @@ So CI plays 25 seeds, where it used to play three, and the 100 are a command of 
 
 The queue is not yet quicker than the lanes were, though it runs more tests. In that run `race` took 596 s and `strain` 537 s, and the scenarios 244 to 294 s after them.
 The script prints each part's wall time and processor time, so that the shares can be corrected. The parts still share one disk.
+
+The parts now leave out [the processor that takes the disk's interrupts](fair-runs.md#the-processor-of-the-disk).

@@ -49,6 +49,8 @@ A failed test of three members now prints their logs.
 
 Two later failures came from the tools and not from the product: [a stopped cluster lost its ports](bugs/stopped-cluster-loses-its-ports.md), and [CI took its own log for a race](bugs/ci-takes-a-log-for-a-race.md).
 
+Checks of time now run [beside a probe of the machine](fair-runs.md).
+
 ## The tools
 
 `bench`, `verify` and `peers` each had an encoder and a parser of RESP. They now share `lab/respclient`, which reads one value at a time without allocating. Each still gives a reply its own shape, since one needs a tree and two need speed.
