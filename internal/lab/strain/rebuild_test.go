@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/fair"
 	server "github.com/cascade-kv/cascade/internal/server/node"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -70,33 +71,35 @@ func TestAFollowerThatWasAwayCatchesUpFromRetiredSegments(t *testing.T) {
 }
 
 func TestRebuild(t *testing.T) {
-	r := start(t, devcluster.Options{Followers: *followers, Shards: 16, KeepLog: time.Second})
-	data := rows{prefix: "d", count: *dataMegabytes * 1000, bytes: 1000}
-	load, node := r.startLoad(r.Nodes[3].ID, r.Nodes[4].ID), r.Nodes[4]
-	began, peak := time.Now(), r.watchMemory(r.Nodes...)
-	r.store(data)
-	r.awaitFresh(r.Nodes...)
-	t.Logf("stored %d MB in %v", *dataMegabytes, time.Since(began))
-	load.lap()
+	fair.Run(t, func(t *testing.T) {
+		r := start(t, devcluster.Options{Followers: *followers, Shards: 16, KeepLog: time.Second})
+		data := rows{prefix: "d", count: *dataMegabytes * 1000, bytes: 1000}
+		load, node := r.startLoad(r.Nodes[3].ID, r.Nodes[4].ID), r.Nodes[4]
+		began, peak := time.Now(), r.watchMemory(r.Nodes...)
+		r.store(data)
+		r.awaitFresh(r.Nodes...)
+		t.Logf("stored %d MB in %v", *dataMegabytes, time.Since(began))
+		load.lap()
 
-	r.timeRebuild(data, 0, node)
-	r.must(node.Restart())
-	t.Logf("fresh %v after a kill and restart", r.awaitFresh(node))
-	r.timeRebuild(data, 0, r.Nodes[3:]...)
-	r.timeRebuild(data, headStart, node, r.Nodes[3])
-	r.wantNoFailover()
-	f := load.lap()
-	if t.Logf("meanwhile: writes %v, reads %v", f.Writes.Latency, f.Reads.Latency); f.Writes.Failed+f.Reads.Failed > 0 {
-		t.Errorf("requests failed during the rebuilds: %v, such as %s", f.Failures, f.Failure)
-	}
+		r.timeRebuild(data, 0, node)
+		r.must(node.Restart())
+		t.Logf("fresh %v after a kill and restart", r.awaitFresh(node))
+		r.timeRebuild(data, 0, r.Nodes[3:]...)
+		r.timeRebuild(data, headStart, node, r.Nodes[3])
+		r.wantNoFailover()
+		f := load.lap()
+		if t.Logf("meanwhile: writes %v, reads %v", f.Writes.Latency, f.Reads.Latency); f.Writes.Failed+f.Reads.Failed > 0 {
+			fair.Timed(t).Errorf("requests failed during the rebuilds: %v, such as %s", f.Failures, f.Failure)
+		}
 
-	r.interruptRebuild(node)
-	r.check(data, node)
-	load.finish()
-	most := peak()
-	if t.Logf("at most %d MB resident in the whole test", most/megabyte); most > server.DefaultMemory {
-		t.Errorf("a node outgrew its %d MB", server.DefaultMemory/megabyte)
-	}
+		r.interruptRebuild(node)
+		r.check(data, node)
+		load.finish()
+		most := peak()
+		if t.Logf("at most %d MB resident in the whole test", most/megabyte); most > server.DefaultMemory {
+			t.Errorf("a node outgrew its %d MB", server.DefaultMemory/megabyte)
+		}
+	})
 }
 
 // timeRebuild wipes nodes together and starts them some time apart. Each must get the data only once.
