@@ -46,7 +46,8 @@ on four processors of a busy host with a shared disk. Two of the three followers
 I had expected the donor's steps to delay the writes, and they did not. The primary shed them on purpose: most followers lagged, which is [its sign of a flood](floods.md). A snapshot had hidden that,
 since a frozen copy does not advance. The same could happen after any shorter cut of most followers. A follower that is back from an absence now counts only once it has fallen 5 s further behind.
 
-My first version excused it again whenever it held its ground. One behind a link narrower than the load could then stay stale for ever, so the excuse now ends for good.
+The excuse then ends for good, or a follower behind a narrow link could be held just where it stands. That follower still pays, since the throttle begins about 10 s later. In the simulator, with a load of twice its link's rate,
+it had served again within a minute and now does not. With a load equal to that rate it does, which is the case that the test keeps.
 
 In the last run one write waited 547 ms during the cut, against 133 and 143 ms in the others. I did not find out whether that was the shared disk.
 
