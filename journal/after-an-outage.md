@@ -1,5 +1,7 @@
 # What an outage leaves behind
 
+[Credits](credits.md) have since replaced the throttles on writes that this entry describes.
+
 All figures are single runs on a shared and busy host, with TLS and six emulated regions. Counters were added to the router and the node for them.
 
 ## New writes go first

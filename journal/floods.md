@@ -1,5 +1,7 @@
 # Floods of writes on nodes that are short of processor time
 
+[Credits](credits.md) have since replaced the throttles on writes that this entry describes.
+
 All figures are single runs on a shared and busy host, with TLS and six emulated regions.
 
 ## One flooded shard

@@ -1,5 +1,7 @@
 # A window at the forwarder, and a ration at the primary
 
+[Credits](credits.md) have since replaced the throttles on writes that this entry describes.
+
 Each figure is one run under TLS on a shared host, whose hypervisor at times took a third of its time.
 
 ## The problem

@@ -1,5 +1,7 @@
 # A forwarder tries once for many shards
 
+[Credits](credits.md) have since replaced the throttles on writes that this entry describes.
+
 **Problem.** In the simulator's power loss on 0.15 cores, [1,024 shards](large-cohorts.md) needed 20 s or never recovered, and one shard needed 9 s.
 Refused writes took 38, 61 and 40% of the primary's machine in its first three seconds. A forwarder bounded the retries of each shard, but a shard that is written once a second never meets that bound.
 With no writes at all, the same seed served after 12.3 s. So that is the most that any rule for retries can gain.

@@ -31,3 +31,5 @@ The dials did not fall, so the first read's hedge does not seem to cause them. T
 The host's speed matters more than either: at a busier moment, the unchanged build shed 23% of 5,000 writes a second before any fault.
 
 **Test.** `TestCrowdIsServedOnScantProcessorsAfterThePrimaryStops` is expected to fail, and shows it in some runs. So does the calm time of `TestCrowdIsServedAfterAllMembersStop`.
+
+One cause of runs that fail before any fault is now measured. The test pins the servers to the last processors, and on one host the last took all of the disk's interrupts. An fsync then took 0.3 to 2.9 s, in two runs. On other processors, with [credits](../credits.md), every write was in time before the stop and from its end on, in one run.

@@ -42,3 +42,5 @@ The clients' three processors were full all that time, as were the servers', so 
 
 `TestCrowdIsServedAfterAPowerLoss` shows it, and is expected to fail. `TestACrowdKeepsItsPlacesWhileEveryNodeRecovers`, `TestARecoveringNodeLetsFewClientsIn`,
 `TestOnlyARegionsUsualForwarderOpensBundles`, `TestRetriesDoNotGrowWithTheShardsThatWait` and `TestAMeshShakesNoHandsBeforeItsNodeIsReady` cover what was done.
+
+With [credits](../credits.md), one run had every read and write in time 10 s after the restart. Another had 66% of the writes, while the servers shared a processor with the disk's interrupts. It stays marked, since the usual load nearly fills the two processors, and a slower host would fail it.

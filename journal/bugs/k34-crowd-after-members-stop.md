@@ -60,3 +60,5 @@ That helps new writes, and the late ones pay for it. In one run of each build at
 It fails `TestAFailoversWritesWaitLittleLongerThanItLasted` and `TestArrearsLeaveAsFastAsThePrimaryHasRoom` too. So it would trade a few slow seconds for writes that wait over 10 s, and neither change was kept.
 
 `TestCrowdIsServedAfterAllMembersStop` is marked as expected to fail.
+
+With [credits](../credits.md), one run had every read and write in time 5 s after the stop, and none failed. In another the servers shared a processor with the disk's interrupts, fsyncs took 1 to 2 s, and no write was in time even before the stop. It stays marked, since the usual load nearly fills the two processors, and a slower host would fail it.

@@ -13,6 +13,8 @@ The first still replaced a healthy primary once. The late failover is untouched,
 
 Since [the line](../the-line.md), roles have changed only in [floods that come straight to a starved primary](../forwarders-window.md#where-the-time-goes). One that comes through forwarders is [cut to what is answered in time](../forwarders-window.md). One that comes straight to the primary is shed too, but most of its answers can still take seconds.
 
+[Credits](../credits.md) have since replaced those throttles, and bound direct writers too. What is left of that part has two measured causes: each client has at least one credit, and each of its writes costs the primary a frame of its own.
+
 A shorter wait for a busy member was tried against the late failover. It does not cure that, and deposes members that are only busy together.
 
 | The longest wait | Seeds of 60 that miss the 10 s | Seeds of 10 that fail `TestMembersThatAreBusyTogetherAllStay` |
