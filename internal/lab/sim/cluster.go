@@ -31,8 +31,9 @@ type cluster struct {
 	truths  []*truth // Indexed by shard.
 	writes  map[shard.RequestID]*write
 
-	machines    []*machine // None if work takes no time.
-	oldReceipts int        // Each shard has so many from before the run.
+	machines     []*machine // None if work takes no time.
+	receiptBytes int        // See core.Options.
+	oldReceipts  int        // Each shard has so many from before the run.
 
 	triesLanes       bool          // Nodes find out what status says of their lanes.
 	keepsNotes       bool          // Every loss of power counts as a kill, as far as the notes of S9 go.
@@ -65,7 +66,7 @@ func newCluster(seed Seed, s shape, trace io.Writer) (*cluster, error) {
 	c := &cluster{
 		stream: seed.stream("faults"), seed: seed, trace: trace, layout: layout,
 		byID: make(map[shard.NodeID]*node), writes: make(map[shard.RequestID]*write),
-		snapshotTime: 100 * time.Millisecond,
+		snapshotTime: 100 * time.Millisecond, receiptBytes: s.receiptBytes,
 	}
 	c.reads.stream = seed.stream("reads")
 	c.network.cluster, c.store.cluster, c.store.stream = c, c, seed.stream("store")

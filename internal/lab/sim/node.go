@@ -72,7 +72,7 @@ func (n *node) run(boot shard.BootID, own clock) {
 	p.standstills = make(map[shard.ID]*replica.Standstill)
 	n.process, n.dark = p, false
 	p.core = core.New(core.Options{
-		SmallCohort: n.cluster.smallCohort(),
+		SmallCohort: n.cluster.smallCohort(), ReceiptBytes: n.cluster.receiptBytes,
 		World: replica.World{
 			Log: diskLog{n.disk}, State: diskState{n.disk}, Boots: n.disk,
 			Network: p, Control: p, Witness: p, Snapshots: p, Jobs: &jobs{process: p}, Workers: &writeWorkers{process: p}, Observer: p,

@@ -14,6 +14,7 @@ type shape struct {
 	nodes, regions, shards, groups, fanout, syncSets int
 	hosts                                            int // In each region. Zero gives each node its own.
 	level                                            int // The feature level at the start. Zero means the newest.
+	receiptBytes                                     int // See core.Options.
 	localSync                                        bool
 	homes                                            []shard.Region
 }

@@ -57,7 +57,7 @@ func (s *story) begin(words []string, seed Seed, trace io.Writer) (err error) {
 	size, keep := shape{nodes: 5}, keepAll
 	settings := map[string]*int{
 		"nodes": &size.nodes, "regions": &size.regions, "shards": &size.shards, "fanout": &size.fanout, "keep": &keep,
-		"hosts": &size.hosts, "level": &size.level,
+		"hosts": &size.hosts, "level": &size.level, "receipt-bytes": &size.receiptBytes,
 	}
 	if words[0] != "cluster" {
 		return errors.New("a story begins with `cluster`")

@@ -145,3 +145,28 @@ func TestW6AWorkerSeesTheEntriesThatHaveYetToCommit(t *testing.T) {
 		t.Errorf("the sums are %v", got)
 	}
 }
+
+// All of them are given to workers while there is room for their replies.
+func TestW6WorkersWithLargeRepliesDoNotStopTheShardsWrites(t *testing.T) {
+	const keys, valueBytes = 20, 200_000
+	s := &coldStory{story: beginStory(t, "nodes=3 receipt-bytes=2000000")}
+	for i := range keys {
+		s.start(s.newWrite(0, shard.Op{Kind: shard.OpPut, Key: []byte{byte(i)}, Value: make([]byte, valueBytes)}))
+	}
+	s.advance(time.Second)
+	s.reads.misses, s.reads.quickest, s.answered = 1, coldWork, nil
+	for i := range keys {
+		read := shard.Op{Kind: shard.OpRead, Key: []byte{byte(i)}, Number: 1}
+		w := &write{Write: shard.Write{ID: shard.RequestID{1, 2, byte(i)}, Ops: []shard.Op{read}}} // The model knows no such op.
+		s.attempt(w, s.named("primary")[0], localDelay, func(r writes.Result) {
+			if r.Refusal != nil {
+				t.Errorf("read %d was refused: %v", i, r.Refusal)
+			}
+		})
+	}
+	s.advance(2 * coldWork)
+	put := s.write(shard.OpPut, "other")
+	if s.advance(3 * time.Second); put.result.Position == 0 {
+		t.Errorf("a later put was answered %v", put.result.Refusal)
+	}
+}

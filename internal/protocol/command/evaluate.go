@@ -104,6 +104,9 @@ func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now
 // Spent returns the visits of the present write, or of the last.
 func (s *Scratch) Spent() int { return s.runner.Spent() }
 
+// Stopped reports that the last write has passed its budget, or was stopped.
+func (s *Scratch) Stopped() bool { return s.runner.Stopped() }
+
 // Stop is for a Log that will have the present write's results thrown away. Its commands then end soon.
 func (s *Scratch) Stop() { s.runner.Stop() }
 

@@ -126,9 +126,19 @@ func (e *evaluation) run(ops []shard.Op) {
 	if e.obstacle == none {
 		e.spent = e.scratch.Spent()
 	}
-	if e.outcome.Failure == shard.EffectsTooLarge && e.scratch.Visits < shard.MaxWriteVisits {
+	// Replies that are too large would be so with any budget.
+	if e.outcome.Failure == shard.EffectsTooLarge && e.scratch.Stopped() && e.scratch.Visits < shard.MaxWriteVisits {
 		e.stop(overBudget)
 	}
+}
+
+// hasLargeReplies reports that the outcome is more than a primary logs while it is short of memory for request ids.
+func (e *evaluation) hasLargeReplies() bool {
+	bytes := 0
+	for _, reply := range e.outcome.Replies {
+		bytes += len(reply)
+	}
+	return e.obstacle == none && bytes > shard.MaxSparingReplyBytes
 }
 
 func (e *evaluation) stop(why obstacle) {

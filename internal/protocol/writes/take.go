@@ -45,6 +45,10 @@ func (t *Term) settle(r *request) (waiter, *wire.Refusal) {
 	if asked := w.Asked(); asked != nil {
 		return t.unlogged(shard.AnswerWith(t.findMarks(asked)).Pack()), nil
 	}
+	// Many workers may have begun while there was room for large replies. This one starts over, and is then sparing.
+	if done != nil && t.node.receipts.tight() && done.hasLargeReplies() {
+		done = nil
+	}
 	for {
 		var e *evaluation
 		switch {
