@@ -296,10 +296,11 @@ func TestEveryMomentIsAPrefixOfTheHistoryThroughFailovers(t *testing.T) {
 		}
 		rows.mustEqual(t, h.at(s.manifest))
 		for _, w := range h.writes {
-			if w.Position <= s.replays[w.Shard].last.Position {
-				extra = max(extra, w.began.Sub(at))
-			} else {
+			switch {
+			case w.Position > s.replays[w.Shard].last.Position:
 				missed = max(missed, at.Sub(w.ended))
+			case !w.mayBeUnlogged():
+				extra = max(extra, w.began.Sub(at))
 			}
 		}
 	}

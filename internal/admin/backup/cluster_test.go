@@ -39,6 +39,9 @@ type acked struct {
 	key, value   string // No value means a delete.
 }
 
+// mayBeUnlogged reports a delete of an absent key. Its position may be that of an entry from long before it.
+func (w *acked) mayBeUnlogged() bool { return w.value == "" && w.Results[0] == 0 }
+
 func (h *history) write(ctx context.Context, client *cascade.Client) (err error) {
 	w := acked{key: fmt.Sprint("key", rand.N(300)), began: time.Now()}
 	if rand.N(4) == 0 {
