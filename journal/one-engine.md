@@ -30,7 +30,7 @@ A command on a collection was one function, which ran where the data is. A comma
 |---|---|
 | Log every old value (not built) | An outcome holds 1.5 MiB, and a transaction may read 4 MiB. `GETEX` of a session of 200 KB would send it to 62 copies. At level 4, members keep replies for three minutes, which has [stopped other shards' writes](bugs/contended-getset-spends-the-receipts.md). |
 | Always fetch first (not built) | It would be about 40 lines shorter, but a pipeline of `GETSET`s would take a round trip for each. |
-| Let the primary refuse large values, and fetch only then (not built) | Every large value would cost two round trips to the primary, where it had cost one. |
+| Always let the primary refuse large values, and fetch only then | Every large value would cost two round trips to the primary, where it had cost one. It is done only [where nobody has looked](check-of-the-write-path.md), for values over 4 KiB. |
 | At level 4, let each lost attempt earn 256 logged bytes, as before | It made 665 `GETSET`s of 200 bytes a second, against 218 now. But turns had kept the losses few. Without them the logged bytes grow with the number of writers, and nothing bounds that memory. |
 | Read the values again after a loss | They are logged next anyway. Leaving the read out took 10 KB values from 622 to 775 a second. |
 

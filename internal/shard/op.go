@@ -16,9 +16,17 @@ const (
 	// OpCommand runs the Command in Value, whose first key is Key. Result: its reply, if that is an
 	// integer. Any other is among the outcome's Replies.
 	OpCommand
-	// OpRead has the key's row as its reply, with the value only if Number is 1; see command.RowIn. Result: the time of day.
+	// OpRead has the key's row as its reply, with the value as its Number says; see ReadNoValue and command.RowIn. Result: the time of day.
 	OpRead
 	OpTryIncrement // An OpIncrement whose failure is only its own, and becomes its reply.
+)
+
+// The Numbers of an OpRead.
+const (
+	ReadNoValue = iota
+	ReadValue
+	// ReadShortValue fails the write with EffectsTooLarge if the value is over MaxSparingReplyBytes. It needs Level5.
+	ReadShortValue
 )
 
 // Condition is what an Op requires of its key.

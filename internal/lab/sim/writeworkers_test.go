@@ -156,7 +156,7 @@ func TestW6WorkersWithLargeRepliesDoNotStopTheShardsWrites(t *testing.T) {
 	s.advance(time.Second)
 	s.reads.misses, s.reads.quickest, s.answered = 1, coldWork, nil
 	for i := range keys {
-		read := shard.Op{Kind: shard.OpRead, Key: []byte{byte(i)}, Number: 1}
+		read := shard.Op{Kind: shard.OpRead, Key: []byte{byte(i)}, Number: shard.ReadValue}
 		w := &write{Write: shard.Write{ID: shard.RequestID{1, 2, byte(i)}, Ops: []shard.Op{read}}} // The model knows no such op.
 		s.attempt(w, s.named("primary")[0], localDelay, func(r writes.Result) {
 			if r.Refusal != nil {

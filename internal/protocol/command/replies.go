@@ -41,9 +41,12 @@ func (e *evaluation) failAlone(op *shard.Op, failure shard.Failure) (int64, shar
 const rowMark = 0
 
 func (e *evaluation) read(op *shard.Op, row shard.Row) (int64, shard.Failure) {
+	if op.Number == shard.ReadShortValue && row.Type == shard.TypeString && len(row.Value) > shard.MaxSparingReplyBytes {
+		return 0, shard.EffectsTooLarge
+	}
 	if row.Exists() {
 		e.reply = binary.AppendUvarint([]byte{rowMark, byte(row.Type)}, uint64(row.ExpiresAt))
-		if op.Number == 1 && row.Type == shard.TypeString {
+		if op.Number != shard.ReadNoValue && row.Type == shard.TypeString {
 			e.reply = append(e.reply, row.Value...)
 		}
 	}

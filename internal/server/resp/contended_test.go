@@ -211,6 +211,22 @@ func TestPipelinedCommandsWithSmallOldValuesShareEntries(t *testing.T) {
 	}
 }
 
+func TestALargeOldValueIsNotLoggedAmongSmallOnes(t *testing.T) {
+	t.Parallel()
+	f := newFake()
+	_, addr := f.serve(t, Options{Level: atLevel(shard.Level5)})
+	c := dial(t, addr)
+	c.play("GETSET {a}small 1 => $-1") // The shard's values now pass for small.
+	f.apply(largeValue)
+	c.playAtOnce(`GETSET {a}small 2 => '1'
+		GETDEL a => 'vvv...
+		GETDEL {a}small => '2'
+		EXISTS a => :0`)
+	if f.longestOutcome() > loggedBytes {
+		t.Error("a receipt holds the large value")
+	}
+}
+
 func TestBelowLevel5ContendedValuesAreLoggedOnlySlowly(t *testing.T) {
 	t.Parallel()
 	const size, commands = 2000, 200

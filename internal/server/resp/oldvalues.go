@@ -41,7 +41,7 @@ func valueBytes(rows []shard.Row) (bytes int) {
 }
 
 // valueCredit is positive while a shard's transactions have lately returned less than loggedBytes on average.
-// They then go to the primary without a look at their values. An update may be lost, which does no harm.
+// They then go to the primary without a look at their values, and come back to fetch a large one. An update may be lost, which does no harm.
 type valueCredit struct{ bytes atomic.Int32 }
 
 func (c *valueCredit) positive() bool { return c.bytes.Load() > 0 }
@@ -75,14 +75,14 @@ func (f fetched) spare(ops []shard.Op) []shard.Op {
 		switch check := checkVersion(op.Key, f[key].Version); {
 		case op.Kind != shard.OpRead:
 			changed[key] = true
-		case op.Number == 0:
+		case op.Number == shard.ReadNoValue:
 		case !changed[key]:
 			ops[i], checked[key] = check, true
 		case !checked[key]:
 			checks, checked[key] = append(checks, check), true
 			fallthrough
 		default:
-			ops[i].Number = 0
+			ops[i].Number = shard.ReadNoValue
 		}
 	}
 	return append(checks, ops...)

@@ -15,7 +15,8 @@ import (
 var errContended = wire.Refuse(wire.Overloaded, "too many writers compete for the key, and nothing was written")
 
 // primaryOps returns the ops that do all of the transaction. None of them can fail the others.
-func (t *transaction) primaryOps() []shard.Op {
+// Its reads of values get the Number reads.
+func (t *transaction) primaryOps(reads int64) []shard.Op {
 	ops := make([]shard.Op, 0, len(t.steps)+1)
 	for i := range t.steps {
 		s := &t.steps[i]
@@ -24,9 +25,9 @@ func (t *transaction) primaryOps() []shard.Op {
 			continue
 		}
 		for _, key := range s.keys {
-			read := shard.Op{Kind: shard.OpRead, Key: key, Number: 1}
+			read := shard.Op{Kind: shard.OpRead, Key: key, Number: reads}
 			if s.skipsValues {
-				read.Number = 0
+				read.Number = shard.ReadNoValue
 			}
 			ops = append(ops, read)
 		}
@@ -70,10 +71,11 @@ func (t *transaction) job(b *backend) *job {
 	if !t.changes() {
 		return j
 	}
-	if t.fetches != nil {
-		t.credit = &b.credits[t.shard]
+	reads := int64(shard.ReadValue)
+	if t.fetches != nil { // Nobody has looked at the values, so the primary must not log a large one.
+		t.credit, reads = &b.credits[t.shard], shard.ReadShortValue
 	}
-	j.step.ops = t.primaryOps()
+	j.step.ops = t.primaryOps(reads)
 	fetchesFirst := t.credit != nil && (!t.credit.positive() || b.level() < shard.Level5)
 	if !fetchesFirst && len(t.watches)+len(t.lostMarks) == 0 && j.step.check(t.shard, b.shards) == nil {
 		j.kind = plainWrite
@@ -129,7 +131,7 @@ func (t *transaction) runOnPrimary(ctx context.Context, l *lane) *wire.Refusal {
 
 // attempt sends the transaction as one write, and fills in the results if that succeeds.
 func (t *transaction) attempt(ctx context.Context, l *lane, spared fetched) result {
-	own := t.primaryOps()
+	own := t.primaryOps(shard.ReadValue)
 	ops := slices.Concat(t.watches, spared.spare(own))
 	if len(ops) > shard.MaxBatchKeys { // There is no room for the checks.
 		ops, spared = slices.Concat(t.watches, own), nil
