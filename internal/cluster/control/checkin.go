@@ -56,13 +56,16 @@ type checkIn struct {
 }
 
 // checkIn returns once this member may vote. The commit is nil if the member must record a Restart.
-func (m Member) checkIn(ctx context.Context, config *embed.Config, given *auth.Credentials, own voterList) (*commit, error) {
+// The member takes over the debts that come with a commit, and without one it draws its own.
+func (m Member) checkIn(ctx context.Context, config *embed.Config, given *auth.Credentials, own voterList, owed *debts) (*commit, error) {
 	self := voter{Peer: config.AdvertisePeerUrls[0].Host}
 	if len(own.Voters) == 1 && own.Voters[0].Peer == self.Peer {
+		owed.draw()
 		return nil, nil
 	}
 	log, err := m.openRaftLog()
 	if err != nil {
+		owed.draw()
 		return nil, nil //nolint:nilerr // etcd cannot read that log either, and says what to do about it.
 	}
 	self.ID = log.self
@@ -70,6 +73,11 @@ func (m Member) checkIn(ctx context.Context, config *embed.Config, given *auth.C
 	c.learn(listedVoters(config).peers()...)
 	if err = c.run(ctx, m, config, given); err == nil {
 		err = log.abstainThrough(c.latestCommit().Term)
+	}
+	if latest := c.latestCommit(); latest.Term > 0 {
+		owed.learn(latest.Debts)
+	} else {
+		owed.draw()
 	}
 	if err = errors.Join(err, log.close()); err != nil || !c.excused() {
 		return nil, err
@@ -186,7 +194,7 @@ func (c *checkIn) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	if refuseOtherStore(w, request, c.store) {
 		return
 	}
-	c.learn(hostOf(strings.Split(request.Header.Get(peerHeader), ",")))
+	c.learn(callerOf(request.Header))
 	if request.URL.Path != checkInPath {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return

@@ -25,6 +25,8 @@ type commit struct {
 	// The last Restart, and the revision that recorded it. They tell this history from any other.
 	Restart Restart `json:"restart"`
 	Since   int64   `json:"since"`
+	// All that the answering member knew by then. They include any which the caller's last run knew, and which still matter.
+	Debts []debt `json:"debts,omitempty"`
 }
 
 func (c commit) after(other commit) bool {
@@ -111,7 +113,7 @@ func (r *running) tryCommit(ctx context.Context, server *etcdserver.EtcdServer) 
 	}
 	found, err := server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(restartKey), Serializable: true})
 	last := pastRestartOf(0, found)
-	return commit{Term: server.Term(), Restart: last.restart, Since: last.since}, err
+	return commit{Term: server.Term(), Restart: last.restart, Since: last.since, Debts: r.debts.all()}, err
 }
 
 // continuedBy reports that this member has caught up, and has the history in which the commit was made with no Restart since.

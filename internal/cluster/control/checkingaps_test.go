@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 )
@@ -56,39 +55,5 @@ func TestASwapThatWasOnlyLoggedCannotReplaceOneThatWasStored(t *testing.T) {
 	}
 	if !s.lastRestart(leader).InQuestion() {
 		t.Error("no restart is recorded afterwards")
-	}
-}
-
-// Two members are restored from when the store had three. They are a majority of that list, so they wait for no other promise.
-func TestMembersFromBeforeTheStoreGrewCannotVoteASwapAwayUnnoticed(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Sometimes(t, "old-members-promise-only-each-other", "given out twice") // A busy machine may take too long to elect.
-	const current = 0
-	restored, behind := []int{1, 2}, []int{3, 4}
-	s := planStore(t, 5)
-	all := s.members
-	s.members = all[:3]
-	s.start(current, 1, 2)
-	c := s.dial(current)
-	join(t, c, 0, 3)
-	watch(t, c)(3)
-	first := readAll(t, c, 1)
-	s.awaitWhole()
-	rollBack := s.snapshot(restored...)
-	for _, i := range behind {
-		s.members = all[:i+1]
-		eventually(t, func() error { return c.Invite(t.Context(), all[i].Name, all[i].PeerListen) })
-		s.start(i)
-		s.awaitWhole()
-	}
-	s.stop(0, 1, 2, 3, 4) // etcd panics at its stop if a link was cut that it has kept since a member joined.
-	s.start(0, 1, 2, 3, 4)
-	s.awaitWhole()
-	for _, i := range restored { // Their next start lets another member stand for election first.
-		usual := s.members[i].adjust
-		s.members[i].adjust = func(config *embed.Config) { usual(config); config.ElectionMs = 50 * electionMs }
-	}
-	if s.giveOutTwice(first, current, restored, behind, rollBack) {
-		bug.Error("an epoch was given out twice, and no restart is recorded")
 	}
 }

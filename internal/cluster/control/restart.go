@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"slices"
 	"strconv"
@@ -80,7 +79,7 @@ func (t threshold) crossed() bool {
 
 // cross records a new Restart if the member has restarted, and then lets clients in. It gives up if check fails.
 // It records none if the member has the history of ranOn, which may be nil.
-func (t threshold) cross(ctx context.Context, server *etcdserver.EtcdServer, restarted bool, ranOn *commit, check func(context.Context) error) (err error) {
+func (t threshold) cross(ctx context.Context, server *etcdserver.EtcdServer, restarted bool, ranOn *commit, owed *debts, check func(context.Context) error) (err error) {
 	if !restarted {
 		close(t)
 		return nil
@@ -102,8 +101,7 @@ func (t threshold) cross(ctx context.Context, server *etcdserver.EtcdServer, res
 				return same
 			}
 		}
-		// Each try has its own name, so that a late one brings no old vouches back.
-		_, failure := server.Put(put, &etcdserverpb.PutRequest{Key: []byte(restartKey), Value: []byte(rand.Text())})
+		failure := owed.recordRestart(put, server)
 		if failure == nil {
 			close(t)
 		}

@@ -2,14 +2,12 @@ package control
 
 import (
 	"context"
-	"crypto/rand"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -121,7 +119,7 @@ func (r *resumption) record(ctx context.Context) error {
 	if server == nil {
 		return errNoRoll
 	}
-	if _, err := server.Put(ctx, &etcdserverpb.PutRequest{Key: []byte(restartKey), Value: []byte(rand.Text())}); err != nil {
+	if _, err := server.Txn(ctx, newRestart(nil)); err != nil {
 		return err
 	}
 	r.mu.Lock()

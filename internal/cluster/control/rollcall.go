@@ -31,6 +31,7 @@ var errNoRoll = status.Error(codes.Unavailable, "most control members do not ans
 // Nor does it answer a node's read unless most members have lately been found to hold the same keys.
 type rollCall struct {
 	ledger      *ledger
+	debts       *debts
 	credentials *auth.Credentials
 	server      atomic.Pointer[etcdserver.EtcdServer]
 	lastAhead   atomic.Pointer[answeredRoll] // Nil unless the last call ahead of need has succeeded.
@@ -43,8 +44,8 @@ type rollCall struct {
 	others map[string]*Client // By address.
 }
 
-func newRollCall(given *auth.Credentials, l *ledger) *rollCall {
-	r := &rollCall{credentials: given, ledger: l}
+func newRollCall(given *auth.Credentials, l *ledger, owed *debts) *rollCall {
+	r := &rollCall{credentials: given, ledger: l, debts: owed}
 	r.unanswered.text, r.disputed.text = status.Convert(errNoRoll).Message(), status.Convert(errDisputed).Message()
 	return r
 }
@@ -110,13 +111,15 @@ func (r *rollCall) callAhead(ctx context.Context, server *etcdserver.EtcdServer)
 
 func (r *rollCall) admitSwap(ctx context.Context) error {
 	server := r.server.Load()
-	switch {
-	case server == nil:
+	if server == nil {
 		return errNoRoll
-	case r.lastAhead.Load().holdsAt(beginRoll(server), aheadRollLife):
-		return nil
 	}
-	return r.call(ctx, server)
+	if !r.lastAhead.Load().holdsAt(beginRoll(server), aheadRollLife) {
+		if err := r.call(ctx, server); err != nil {
+			return err
+		}
+	}
+	return r.debts.pay(ctx, server) // The leader has answered that call through Raft, so this member knows its debts.
 }
 
 // admit is for any call but a swap. Members that have a quorum, and have long been unable to call each other, serve those.

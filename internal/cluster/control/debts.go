@@ -1,0 +1,137 @@
+package control
+
+import (
+	"context"
+	"crypto/rand"
+	"maps"
+	"slices"
+	"sync"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+)
+
+// A member that checks in without a commit may have forgotten entries, and its list of voters may be of any age.
+// So those that have promised it (checkin.go) need not be among the voters of today. It therefore also draws a debt.
+// No member takes a Raft message before it knows all the debts that the sender knew (debtgate.go), and none
+// takes a swap until its history has paid each one that it knows. A debt is paid with a new Restart (S10).
+//
+// journal/debts-travel-with-raft.md has the argument.
+
+// paidPrefix has an empty key for each debt that this history has paid. It needs shard.Level5.
+const paidPrefix = keyPrefix + "paid/"
+
+// debt names one start of a member that may have forgotten entries.
+type debt string
+
+func (d debt) key() []byte { return []byte(paidPrefix + d) }
+
+// debts are those that this run of a member knows. It keeps the paid ones too, since another member's history may lack the payment.
+type debts struct {
+	mu    sync.Mutex
+	known map[debt]bool
+}
+
+func newDebts() *debts { return &debts{known: map[debt]bool{}} }
+
+func (d *debts) draw() { d.learn([]debt{debt(rand.Text())}) }
+
+func (d *debts) learn(more []debt) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, one := range more {
+		d.known[one] = true
+	}
+}
+
+func (d *debts) count() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.known)
+}
+
+func (d *debts) all() []debt {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Collect(maps.Keys(d.known))
+}
+
+// unpaid goes by the entries that this member has applied. It finds none below shard.Level5.
+func (d *debts) unpaid(ctx context.Context, server *etcdserver.EtcdServer) ([]debt, error) {
+	known := d.all()
+	if len(known) == 0 {
+		return nil, nil
+	}
+	get := func(key []byte) *etcdserverpb.RequestOp {
+		return &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: &etcdserverpb.RangeRequest{Key: key, Serializable: true}}}
+	}
+	gets := []*etcdserverpb.RequestOp{get([]byte(needsKey))}
+	for _, one := range known {
+		gets = append(gets, get(one.key()))
+	}
+	found := whileOpen(ctx, server, func() *etcdserverpb.TxnResponse {
+		found, _ := server.Txn(ctx, &etcdserverpb.TxnRequest{Success: gets})
+		return found
+	})
+	if found == nil {
+		return nil, errNoRoll
+	}
+	if needsOf(valueOf(found.Responses[0])) < shard.Level5 {
+		return nil, nil
+	}
+	var unpaid []debt
+	for i, one := range known {
+		if entryOf(found.Responses[1+i]) == nil {
+			unpaid = append(unpaid, one)
+		}
+	}
+	return unpaid, nil
+}
+
+// pay returns nil once this member's history has paid all debts. Members that pay at once record one Restart between them.
+func (d *debts) pay(ctx context.Context, server *etcdserver.EtcdServer) error {
+	for {
+		unpaid, err := d.unpaid(ctx, server)
+		if err != nil || len(unpaid) == 0 {
+			return err
+		}
+		payment := newRestart(unpaid)
+		payment.Compare = []*etcdserverpb.Compare{{Key: unpaid[0].key(), Target: etcdserverpb.Compare_CREATE}}
+		if _, err := server.Txn(ctx, payment); err != nil {
+			return err
+		}
+	}
+}
+
+// recordRestart records one in any case, and pays the debts with it.
+func (d *debts) recordRestart(ctx context.Context, server *etcdserver.EtcdServer) error {
+	unpaid, err := d.unpaid(ctx, server)
+	if err == nil {
+		_, err = server.Txn(ctx, newRestart(unpaid))
+	}
+	return err
+}
+
+// newRestart gives each try its own name, so that a late one brings no old vouches back.
+func newRestart(paid []debt) *etcdserverpb.TxnRequest {
+	put := func(key []byte, value string) *etcdserverpb.RequestOp {
+		return &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: key, Value: []byte(value)}}}
+	}
+	puts := []*etcdserverpb.RequestOp{put([]byte(restartKey), rand.Text())}
+	for _, one := range paid {
+		puts = append(puts, put(one.key(), ""))
+	}
+	return &etcdserverpb.TxnRequest{Success: puts}
+}
+
+// keepPaying spares a failover the wait for vouches, after a debtor has died or the level has risen. It returns when ctx ends.
+func (d *debts) keepPaying(ctx context.Context, server *etcdserver.EtcdServer, door threshold) {
+	for clock.Sleep(ctx, rollEvery) == nil {
+		if door.crossed() {
+			_ = d.pay(ctx, server) // The next turn repeats a failure, and so does a swap.
+		}
+	}
+}
