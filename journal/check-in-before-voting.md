@@ -22,7 +22,7 @@ The member starts after one commit, or once a majority of the voters has promise
 
 ## The argument
 
-The claim is this: **if a history of the store lacks an entry that was once committed, no swap passes its roll call there before it has recorded a new restart.** That leaves out a swap whose roll call was earlier, and members that are two changes of membership behind. [Both can lose writes](#what-it-does-not-cover). Call the restarted member R. Until R starts etcd it is only a member that has crashed, which Raft allows for.
+The claim is this: **if a history of the store lacks an entry that was once committed, no swap passes its roll call there before it has recorded a new restart.** That leaves out a swap whose roll call was earlier, which [can lose writes](#what-it-does-not-cover), and members that are two changes of membership behind, which [debts](debts-travel-with-raft.md) cover. Call the restarted member R. Until R starts etcd it is only a member that has crashed, which Raft allows for.
 
 **1. A commit makes R's loss harmless.** The entry was proposed after R's call, so R has not acknowledged it, and a majority Q without R holds it. Each member of Q holds the whole log up to it. That includes every entry which R had helped to commit, since R had not yet been able to break Raft. Any later leader needs a vote from Q, so it has them too. A deposed leader cannot use R's forgotten term, since it needs a member of Q as well.
 
@@ -47,7 +47,7 @@ The claim is this: **if a history of the store lacks an entry that was once comm
 ## What it does not cover
 
 - **A member of `6e8a7280`** has no such path either, and counts as a promise that it does not keep. Waiting for it would stop the first member of every upgrade. So the claim holds once all members run this release, and until then the store is as safe as it was. Nothing new is stored, so the rule needs no feature level, and a member can go back.
-- **Every member of P is two or more changes of membership behind.** Members that were restored together are enough, since they wait for no other answer. That is [an open bug](bugs/old-members-promise-only-each-other.md). Two changes after the check-in would do the same, if R took part in both without recording its restart.
+- **Every member of P is two or more changes of membership behind.** Members that were restored together are enough, since they wait for no other answer. Two changes after the check-in would do the same, if R took part in both without recording its restart. That was [a bug](bugs/old-members-promise-only-each-other.md), which [debts](debts-travel-with-raft.md) close from feature level 5.
 - **A swap that passed its roll call before the check-in** can commit ahead of the restart. It may have waited in a paused member, or for any time in a dead leader's log. The roll call has always had this gap, which is [an open bug](bugs/logged-swap-outlives-its-rival.md).
 - A member that is resumed with its memory does not start at all. That is [a limit](bugs/store-goes-back-unnoticed.md).
 - A store of one member, and an etcd of your own, record every restart as before.

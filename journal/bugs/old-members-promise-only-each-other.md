@@ -1,6 +1,6 @@
 # Control members from before two changes of membership promise only each other
 
-Status: open.
+Status: fixed.
 
 **Found by** writing [the check-in's argument](../check-in-before-voting.md), and shown with five real members in one process. `6e8a7280` has [a wider form](restored-member-votes-too-early.md).
 
@@ -10,9 +10,7 @@ By reading, the same holds for one restored member beside one that has since bee
 
 **Cause.** A roll call needs a majority of the present voters. That overlaps a majority of an old list only if the two differ by one voter.
 
-**Options.** None is built. Waiting some seconds for more answers narrows the bug, but the candidate may return just after that.
-Closing it takes a member that votes only for a candidate whose list has promised. etcd has no hook for that, and [keeping a member from its peers](restored-member-votes-too-early.md) broke members that had moved.
-
-**What to do.** Start a restored control member with an empty folder, and delete the snapshots of control members after a change of membership.
+**Fix.** A member that starts without a commit draws [a debt, which travels ahead of Raft's messages](../debts-travel-with-raft.md). So the leader that it elects records a restart before any swap, whatever list the member had. That page has the argument and the other options.
+The fix needs feature level 5. While the level is held at 4, start a restored control member with an empty folder.
 
 **Test.** `TestMembersFromBeforeTheStoreGrewCannotVoteASwapAwayUnnoticed`.

@@ -31,6 +31,8 @@ import (
 // unless a majority has given commits. Promises are kept in memory, so that majority must be there to
 // include a member that shared any promise which this one has forgotten.
 //
+// Promises go by a list of voters that may be too old, which debts.go makes up for.
+//
 // journal/check-in-before-voting.md has the whole argument.
 
 const (
