@@ -146,6 +146,7 @@ var commands = map[string]func(s *story, args []string){
 	"restart-store":    (*story).restartStore,
 	"rewind-store":     (*story).rewindStore,
 	"reset-store":      (*story).resetStore,
+	"revive-swap":      (*story).reviveSwap,
 	"keep-notes":       func(s *story, _ []string) { s.keepsNotes = true },
 	"try-lanes":        func(s *story, _ []string) { s.triesLanes = true },
 	"remove":           func(s *story, args []string) { s.remove(s.named(args[0])) },

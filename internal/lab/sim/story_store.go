@@ -66,3 +66,10 @@ func (s *story) renameHost(args []string) {
 		l.Nodes[slices.IndexFunc(l.Nodes, func(n placement.Node) bool { return n.ID == id })].Host = args[1]
 	})
 }
+
+// reviveSwap is the command `revive-swap`. The store restarts, and holds the last config that was replaced before it took effect.
+func (s *story) reviveSwap([]string) {
+	s.restartStore(nil)
+	revived := s.store.voided[len(s.store.voided)-1]
+	s.store.forgotten[revived.Shard] = revived
+}
