@@ -59,6 +59,8 @@ Only the last was built. The others failed on paper.
 
 - A swap makes one read of the member's own copy, if the member knows any debt. It makes no further call.
 - A stream waits for one call when it opens, and for one after each new debt, if its sender knows any. A posted message always waits for one, but etcd posts only snapshots, and messages for which it has no stream.
+- So a store that has lost all power is back a little later. Five members on one busy machine, behind proxies that made each round trip between them 100 ms, were killed and started seven times with each build in turn. All served after 2.85 to 3.0 s (median 2.90), where the build before took 2.5 to 3.0 s (2.64).
+  I took that for the handshakes of those calls, and had each member call the others as soon as it started. That gave 2.80 s against 2.57 s, so it was not kept.
 - Raft used to work between two members of which only one could call the other. It now needs both directions.
 - The store keeps an empty key of 43 bytes for each start without a commit.
 - The debts of a rolling upgrade are paid when the level rises, so the nodes vouch once more then.
