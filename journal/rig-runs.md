@@ -220,3 +220,22 @@ One machine shows neither the packets' cost nor a real loss of power, and earlie
 1. With members' machines at least 80% busy, is the write gap at most 2 s when a secondary pauses or the primary loses power, with every read served?
 2. After each of three losses of all power, are writes back within 10 s, and are 99% of reads and writes in time from 15 s, with no snapshot?
 3. At three and ten times what the primary can take, is 90% of that confirmed in time, and the rest refused within a second, with no change of role?
+
+### The run
+
+Build d17262c9, with 60,000 users. The primary's machine was 90% busy in calm, and pings had a p99 of 38 ms. None of 128 million answers was wrong, six recorders' 533,767 operations passed every check of safety, and no snapshot was sent.
+
+| Event | Writes | Reads |
+|---|---|---|
+| None, for 30 s | 63 ms beyond their trips at the median. 29 ended as `UNKNOWN`. | Excess lag p99 of 93 ms |
+| The near secondary's machine pauses | A gap of 1.4 s | None failed, and 99.96% were in time. Excess lag p99 was 930 ms over 13 s. |
+| The primary's loses power | A gap of 2.3 s | None failed, and 99.9995% were in time. Excess lag p99 was 354 ms over 15 s. |
+| Everything loses power, three times | The sync set was whole after 5.6 to 6.9 s. **Then only 100 to 900 of 4,200 a second were confirmed for 7 to 12 s,** and one shard waited 12 s from the restart. 99% were in time after 19 s, and over 22 s the second time. | 99% after about 15 s. In the third, one generator fell 20 s behind. |
+| 44,200 writes a second, for a minute | 11,950 a second were confirmed, and the rest refused in about 0.5 s. No role changed, and all was calm after 1 s. | All served |
+| 144,200 | 12,185 a second. Refusals took up to 6 s, but the generators were 1.3 s late at p99. | Down to 83% in time, with the generators |
+
+**The first credits were worse after an outage than the throttles that they replaced.** Every link had an equal share, so the old backlog on some 55 links took most of the primary, while new writes on the usual forwarders were shed. One machine had not shown that.
+
+## Questions: shares that follow prompt writes
+
+The same three, now that links with new writes come first, and clients send new reads before their backlog. And do writes still end as `UNKNOWN` in calm?
