@@ -239,3 +239,22 @@ Build d17262c9, with 60,000 users. The primary's machine was 90% busy in calm, a
 ## Questions: shares that follow prompt writes
 
 The same three, now that links with new writes come first, and clients send new reads before their backlog. And do writes still end as `UNKNOWN` in calm?
+
+### The run
+
+Build 8c85104c, with 60,000 users, on slower machines: the primary's was 93% busy in calm, and the median server 74%. None of 93 million answers was wrong, and no snapshot was sent. **Every target was missed.**
+
+| Event | Writes | Reads |
+|---|---|---|
+| None, for 28 s | 114 ms beyond their trips at the median. Ten ended as `UNKNOWN`. | Excess lag p99 of 158 ms |
+| The near secondary's machine pauses | A gap of 2.4 s | None failed, and 99.996% were in time. Excess lag p99 was 1.5 s over 13 s. |
+| The primary's loses power | A gap of 3.3 s. 38 ended as `UNKNOWN`. | None failed, and 99.98% were in time. Excess lag p99 was 573 ms over 15 s. |
+| Everything loses power, three times | The sync set was whole after 6.3, 8.2 and 5.8 s. **Hardly a write was in time for the next 10 to 15 s,** and about 100,000 failed each time. | 99% after over 21 s, 18 s and 19 s |
+| 100,200 writes a second, from 28 s after the last restart | 6,771 a second were confirmed, often late. The plan moved the primary home meanwhile. All was calm 2 s after. | All served |
+
+After a restart the members' machines were 99% busy, with over four threads of nodes waiting for two cores. The primary took 1,400 to 2,700 writes a second of the 4,200, and each spent 1.5 s inside it.
+Few were overdue now, so it no longer works for callers that have gone. But it has less capacity than the load until the followers on its machine have got over their own clients' return, and no rule for sharing can mend that.
+
+## Question: is that worse than the release?
+
+The machines differ by a factor of two from run to run, so the runs above cannot be compared. On the same machines, in turn, what do `6e8a7280` and this build confirm after a loss of all power?
