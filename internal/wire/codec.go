@@ -37,7 +37,12 @@ type codec struct {
 	spare    *[]shard.Entry // If not nil, decoded entries are appended here.
 }
 
-func (c *codec) fail() { c.buf, c.failed = nil, true }
+// fail ends decoding. An encoder goes on, and leaves a bad value for its reader to refuse, since buf also holds earlier messages.
+func (c *codec) fail() {
+	if c.decoding {
+		c.buf, c.failed = nil, true
+	}
+}
 
 func (c *codec) err() error {
 	if c.passed > 0 {

@@ -14,7 +14,8 @@ const longestLine = 400 * time.Millisecond
 // grantCredits runs inside a step, before the confirmation of a write that had its own step at takenAt.
 func (c *client) grantCredits(takenAt shard.Instant, late bool) {
 	e := &c.node.engine
-	credits, changed := e.issuer.Grant(&c.account, late, e.beganAt.Sub(takenAt), e.beganAt)
+	commit := max(e.beganAt.Sub(takenAt), 0) // This may be the write's own step, which began before it was taken.
+	credits, changed := e.issuer.Grant(&c.account, late, commit, e.beganAt)
 	if changed && c.level >= shard.Level5 {
 		c.answerInStep(credits.Response())
 	}
