@@ -88,8 +88,17 @@ Six nodes on five processors, in one region, ran alternately before and after th
 | 512 writers, each second | 53,700, 69,900, 68,700 | 67,900, 58,900, 64,600 |
 | 4,000 writes a second, median in ms | 0.64, 0.90, 0.86 | 0.94, 0.88, 0.74 |
 
+## Answers that were thrown away
+
+On 24 machines, 34 of about 450,000 writes ended `UNKNOWN` with no fault, four to ten of one forwarder at a time. The queue and the workers were suspected first, and neither drops a write.
+
+A repeat that has a receipt is confirmed in the step that takes it. Its time to the commit was the step's start less a later reading, so it was below zero. The codec checked that while it encoded the grant,
+and a failed check emptied its buffer, which held the link's earlier answers. A link is told a new time only after a change of 20 ms, so clusters with quick commits hid this.
+
+That time now stops at zero, and no check empties an encoder's buffer. With three nodes, 25 ms added to the primary's syncs, and 8 of 40 writers repeating one id each for 6 s, three runs left 64, 26 and 32 writes unanswered.
+Three runs after the change left none.
+
 ## Left out
 
 - **A turn that ends when a primary takes nothing in.** Forwarders need no turn now, and clients have one of three places in the lock's queue. So I found no way for the intake to stop while rounds go on, and the rule would have had no test.
 - **A secondary that is the bottleneck.** Its delay counts as the commit's, up to a second. So a flood is then bounded, but its writes are late. That was not measured.
-- **Unanswered writes in calm.** On 24 machines, 34 of about 450,000 writes ended `UNKNOWN` with no fault, four to ten of one forwarder at a time. The forwarder had sent them, and heard nothing. That was in the first run with credits and with long writes on workers. No run on one machine has shown it, and the cause is unknown.
