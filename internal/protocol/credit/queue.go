@@ -15,6 +15,8 @@ const (
 	shardSamples = 64
 	// A queue has grown once it holds one in growthShare more. Callers that each wait for an answer never add that.
 	growthShare = 16
+	// Fewer late writes than leastBacklog are stragglers, and no sign of an outage.
+	leastBacklog = 16
 )
 
 // Write is what a Queue knows of one.
@@ -57,6 +59,7 @@ type Queue struct {
 	usualOfShard float64
 	level        int // The writes that were open when the queue last grew.
 	floodUntil   shard.Instant
+	backlogUntil shard.Instant // The last deadline of the writes that an outage has left.
 }
 
 type waiter struct {
@@ -87,6 +90,9 @@ func (q *Queue) Add(w Write, now shard.Instant) Ticket {
 	case late:
 		heap.Push(&q.late, own)
 		q.level++ // A backlog that comes in slowly is no growing load.
+		if len(q.late) >= leastBacklog {
+			q.backlogUntil = max(q.backlogUntil, w.Deadline)
+		}
 	case ofQuietShard:
 		q.quiet = append(q.quiet, own)
 	case ofBusyShard:
@@ -133,7 +139,11 @@ func (q *Queue) Serve(s Sender, now shard.Instant) {
 			s.Send(next.id, q.spend(next.late, now))
 		}
 	}
-	if q.flooded(now) { // This comes last, since the sender's own delay may be all that a write has waited for.
+	switch { // This comes last, since the sender's own delay may be all that a write has waited for.
+	case !q.flooded(now):
+	case now < q.backlogUntil: // The primary may only be working off an outage, and then has room again in time for these.
+		q.takeOld(now, func(w waiter) { heap.Push(&q.late, w) })
+	default:
 		q.takeOld(now, func(w waiter) {
 			q.floodUntil, q.level = now.Add(floodLife), 0
 			s.Refuse(w.id, Flood)
