@@ -81,7 +81,8 @@ func (r *rig) heatShard() bench.Options {
 // that shard, and its neighbours must stay readable on the followers.
 func TestHotShardWithSlowFollowers(t *testing.T) {
 	fair.Run(t, func(t *testing.T) {
-		r := start(t, devcluster.Options{Nodes: 5, Memory: floodMemory})
+		// Nobody could fall off a log that is kept for longer than the test runs.
+		r := start(t, devcluster.Options{Nodes: 5, Memory: floodMemory, KeepLog: time.Second})
 		b := r.burst(r.heatShard())
 		if installed := b.Servers.Counts.Snapshots; installed > 0 {
 			t.Errorf("the followers fell off the log, and installed %d snapshots", installed)
