@@ -92,27 +92,40 @@ func keyOutside(key string) string {
 func TestLargeRepliesInFlightStopNoOtherShardsWrites(t *testing.T) {
 	const memory, replyBytes = 128 << 20, 900_000
 	t.Parallel()
-	c := startLarge(t, largeShards, memory)
-	_, err := c.HSet(t.Context(), "{h}pages", map[string][]byte{"home": make([]byte, replyBytes)})
-	noError(t, err)
-	var clients sync.WaitGroup
-	var committed atomic.Int32
-	for client := range 10 {
-		clients.Go(func() {
-			for call := range 6 {
-				named := cascade.RequestID(fmt.Sprint(client, ":", call)) // So its reply is kept.
-				if _, err := c.Batch(t.Context(), cascade.HIncrByOp("{h}counts", "views", 1, named), cascade.CommandOp([]string{"HGET", "{h}pages", "home"})); err == nil {
-					committed.Add(1)
+	// flood returns how many of its writes have committed.
+	flood := func(t *testing.T, options func(id string) []cascade.WriteOption) int {
+		t.Parallel()
+		c := startLarge(t, largeShards, memory)
+		_, err := c.HSet(t.Context(), "{h}pages", map[string][]byte{"home": make([]byte, replyBytes)})
+		noError(t, err)
+		var clients sync.WaitGroup
+		var committed atomic.Int32
+		for client := range 10 {
+			clients.Go(func() {
+				for call := range 6 {
+					count := cascade.HIncrByOp("{h}counts", "views", 1, options(fmt.Sprint(client, ":", call))...)
+					if _, err := c.Batch(t.Context(), count, cascade.CommandOp([]string{"HGET", "{h}pages", "home"})); err == nil {
+						committed.Add(1)
+					}
 				}
-			}
-		})
+			})
+		}
+		clients.Wait()
+		_, err = c.Put(t.Context(), keyOutside("{h}"), nil)
+		noError(t, err)
+		return int(committed.Load())
 	}
-	clients.Wait()
-	if got, most := int(committed.Load()), memory/8/replyBytes+1; got == 0 || got > most {
-		t.Errorf("%d replies are kept, and %d fit", got, most)
-	}
-	_, err = c.Put(t.Context(), keyOutside("{h}"), nil)
-	noError(t, err)
+	t.Run("kept for a request id", func(t *testing.T) {
+		got := flood(t, func(id string) []cascade.WriteOption { return []cascade.WriteOption{cascade.RequestID(id)} })
+		if most := memory/8/replyBytes + 1; got == 0 || got > most {
+			t.Errorf("%d replies are kept, and %d fit", got, most)
+		}
+	})
+	t.Run("dropped once their sender has them", func(t *testing.T) {
+		if flood(t, func(string) []cascade.WriteOption { return nil }) == 0 {
+			t.Error("no write has committed")
+		}
+	})
 }
 
 func TestPoppedMembersDoNotFillTheMemoryForRequestIDs(t *testing.T) {
