@@ -77,6 +77,10 @@ func TestS10BusyMembersOfALargeGroupFailOverInOneSwap(t *testing.T) {
 			if whole := x.store.config(0); len(whole.Members) != shard.FullSet {
 				t.Errorf("the sync set is %v", whole)
 			}
+			x.advance(2 * time.Second) // A gap is counted when the write that ends it is answered.
+			if gap := max(x.gap, x.now.sub(x.confirmedAt)); x.err != nil || gap > 2*time.Second || x.sets() != 1 || x.writable() < 100 || x.store.config(0).Epoch != 2 {
+				t.Errorf("the gap was %v, with the steps %v, and left %d sync sets and the epoch %d: %v", gap, x.steps, x.sets(), x.store.config(0).Epoch, x.err)
+			}
 		})
 	}
 }
