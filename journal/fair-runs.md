@@ -33,6 +33,7 @@ So no test voided itself. In the frozen run 334 requests were refused, the run w
 
 **The price.** The row of busy loops also shows what the probe misses: processors that are shared evenly starve a cluster, and not the probe. CI gives each part its own for that reason.
 A fault of the product that costs only time, and needs a real stall to show, now hides in a void run. Stalls that a test causes on purpose do not touch the probe, and still show it.
+The probe shares the cluster's disk, so a node that stalls that disk voids its own run. That fails the test only if it happens three times in a row.
 On a machine that stalls all the time, these tests take three times as long.
 
 ## What counts as time

@@ -48,6 +48,12 @@ since a frozen copy does not advance. The same could happen after any shorter cu
 
 The excuse then ends for good, or a follower behind a narrow link could be held just where it stands. That follower still pays, since the throttle begins about 10 s later. In the simulator, with a load of twice its link's rate,
 it had served again within a minute and now does not. With a load equal to that rate it does, which is the case that the test keeps.
+These are the seconds until such a follower served again, after a cut of 8 s and under one seed.
+
+| Load, as a share of the link's rate | 0.5 | 0.8 | 1 | 1.2 | 1.5 | 2 |
+|---|---|---|---|---|---|---|
+| Throttled at once | 6 | 15 | 20 | 24 | 33 | 51 |
+| Excused until it loses ground | 5 | 49 | 45 | 71 | 82 | 110 |
 
 In the last run one write waited 547 ms during the cut, against 133 and 143 ms in the others. I did not find out whether that was the shared disk.
 
