@@ -243,3 +243,34 @@ func TestS10ADeadJoinerIsNotAwaitedOnceItsWitnessesHaveAnswered(t *testing.T) {
 		within 10s epoch!=1 members=a,b,c writable=yes
 	`)
 }
+
+// The store keeps the win, and forgets only the heir's takeover. The proposer's next swap is ready before it
+// has read that config's witnesses, and its own layout has dropped those that saw the takeover.
+func TestS10ASwapWaitsUntilItsConfigsWitnessesAreKnown(t *testing.T) {
+	tell(t, `
+		cluster nodes=6
+		holders a,b,c *
+		within 1s epoch=2
+		advance 2s
+		backup b
+		store parks
+		holders a,b,c,f1,f2,f3 *
+		within 3s parked=yes
+		advance 1s
+		isolate a,c
+		holders a,b,c a,c
+		advance 3s
+		store up
+		within 15s primary=b writable=yes
+		put k=new                => confirmed
+		isolate f1,f2,f3
+		rollback-silently b
+		restart-store 3
+		start b
+		advance 500ms
+		mend-store a c
+		advance 700ms
+		heal a,c b
+		during 15s primary=b
+	`)
+}

@@ -69,7 +69,8 @@ func (s *Set) vouched(next shard.Config, vouches shard.Vouches) bool {
 	if secondHand || s.someMayHaveGoneBack(vouches, intent) {
 		v.awaited = s.uncorroborated(vouches, intent)
 	}
-	if v.awaited != nil || s.outdated() || slices.ContainsFunc(s.informants(), s.outrunBy) {
+	// The holders cannot stand in for the witnesses here. A later layout may have dropped those that know of a swap.
+	if !known || v.awaited != nil || s.outdated() || slices.ContainsFunc(s.informants(), s.outrunBy) {
 		return false
 	}
 	// What a lost disk knew is gone. If every node answers, there is nobody left to wait for.
@@ -85,7 +86,7 @@ func (s *Set) vouched(next shard.Config, vouches shard.Vouches) bool {
 	if membersVouched { // If one speaks at second hand, uncorroborated has asked for the joiners and the next witnesses.
 		return secondHand || noneListed || len(unheard) == 1 && s.heardNextWitnesses(intent)
 	}
-	return known && quorum && (noneListed || s.heardNextWitnesses(intent)) &&
+	return quorum && (noneListed || s.heardNextWitnesses(intent)) &&
 		(len(unheard) == 0 || len(unheard) == 1 && !secondHand && s.passes(next, unheard[0], intent))
 }
 
