@@ -44,7 +44,7 @@ on four processors of a busy host with a shared disk. Two of the three followers
 | And no throttle for those who return | 0 | 18.3 s | 0 | 75 and 88 ms | 71 and 86 ms |
 
 I had expected the donor's steps to delay the writes, and they did not. The primary shed them on purpose: most followers lagged, which is [its sign of a flood](floods.md). A snapshot had hidden that,
-since a frozen copy does not advance. The same could happen after any shorter cut of most followers. A follower that is back from an absence now counts only once it has fallen 5 s further behind.
+since a frozen copy does not advance. The same could happen after any shorter cut of most followers. The first cure counted a follower that is back from an absence only once it had fallen 5 s further behind.
 
 The excuse then ends for good, or a follower behind a narrow link could be held just where it stands. That follower still pays, since the throttle begins about 10 s later. In the simulator, with a load of twice its link's rate,
 it had served again within a minute and now does not. With a load equal to that rate it does, which is the case that the test keeps.
@@ -54,6 +54,9 @@ These are the seconds until such a follower served again, after a cut of 8 s and
 |---|---|---|---|---|---|---|
 | Throttled at once | 6 | 15 | 20 | 24 | 33 | 51 |
 | Excused until it loses ground | 5 | 49 | 45 | 71 | 82 | 110 |
+
+That rule failed its own story under one seed of 25: at its link's rate a follower neither gains nor loses, so the throttle came very late. The excuse now lasts only while the follower applies the log at twice its rate, and so catches up within as long as it was away.
+The story then passed 60 seeds, unchanged. At one and a half times the rate it failed one seed of 40. The region above caught up at about ten times the rate, and was not run again.
 
 In the last run one write waited 547 ms during the cut, against 133 and 143 ms in the others. I did not find out whether that was the shared disk.
 

@@ -44,7 +44,7 @@ func (s *census) add(b *Branch) {
 	}
 }
 
-// comeback is where a copy stood when its feed resumed after an absence. It is zero once the copy has caught up or lost ground.
+// comeback is where a copy stood when its feed resumed after an absence. It is zero once the copy has caught up or has gained too little.
 type comeback struct {
 	at     shard.Instant
 	logged shard.LogTime
@@ -60,21 +60,22 @@ func (b *Branch) noteComeback() {
 }
 
 // lagsForItsLoad reports that the copy is behind, and that only fewer writes would help. One that was away is behind
-// whatever the load, and would throttle everybody for as long as it catches up (T5). So it counts only once it has lost ground.
+// whatever the load, and would throttle everybody for as long as it catches up (T5). So it counts only once it gains too little to catch up soon.
 func (b *Branch) lagsForItsLoad() bool {
 	now, proven := b.host.Now, b.copy.Proven()
 	lags := proven != 0 && now.Sub(proven) > b.usual+laggingAfter
-	if b.comeback.at != 0 && (!lags || b.hasLostGround()) {
+	if b.comeback.at != 0 && (!lags || b.gainsTooLittle()) {
 		b.comeback = comeback{}
 	}
 	return lags && b.comeback.at == 0
 }
 
-// hasLostGround allows for shards that take turns, and for a long link that starts slowly.
-func (b *Branch) hasLostGround() bool {
+// gainsTooLittle reports that the copy would need longer to catch up than it was away. It allows shard.MaxAge
+// for shards that take turns, and for a long link that starts slowly.
+func (b *Branch) gainsTooLittle() bool {
 	_, logged := b.host.State.Applied(b.copy.ID)
 	moved := time.Duration(logged-b.comeback.logged) * time.Millisecond
-	return b.host.Now.Sub(b.comeback.at)-moved > shard.MaxAge
+	return b.host.Now.Sub(b.comeback.at)*2-moved > shard.MaxAge
 }
 
 // Tick comes after the Tick of every Branch.
