@@ -54,7 +54,7 @@ A claim is therefore timed only if it says so. The bound of a minute for healing
 
 On that machine, every interrupt of the disk goes to processor 31. While a crowd filled processors 30 and 31, each fsync on the machine took 0.5 to 2.4 s.
 `.ci/run` now leaves out a processor that has taken nine tenths of a disk's interrupts, if it has 16 or more. A disk with a queue for each processor loses none.
-Taking it only from the part that gets it would have halved the clusters that a share of the scenarios runs at once. Instead `race` and `unit` have 11 processors in place of 12, and run as many packages at once as before.
+Taking it only from the part that gets it would have halved the clusters that a share of the scenarios runs at once. Instead `race` has 11 processors in place of 12, and `unit` 10. With 11 for both, nine stood idle for five minutes while the scenarios waited for ten.
 
 ## Virtual time for `resp` and `route`
 
