@@ -77,6 +77,24 @@ func TestNewWritesPassThoseThatAnOutageLeft(t *testing.T) {
 	}
 }
 
+// A restarted primary is slow for some seconds, while its machine takes its clients back.
+func TestNewWritesWaitForAPrimaryThatIsSlowAfterAnOutage(t *testing.T) {
+	const load, outage, links = capacity / 3, 4, 6
+	m := newModel(links)
+	m.now = m.now.Add(outage * time.Second)
+	for i := range load * outage {
+		m.offer(m.links[i%links], time.Duration(i)*time.Second/time.Duration(load))
+	}
+	m.perWrite *= 6
+	from, _ := m.run(load, 5)
+	m.perWrite /= 6
+	_, to := m.run(load, 15)
+	m.run(0, 2)
+	if fresh := m.sum(from, to); fresh.confirmed != fresh.offered {
+		t.Errorf("got %+v", fresh)
+	}
+}
+
 func TestALoadThatThePrimaryCanTakeIsNeverRefused(t *testing.T) {
 	const usual = capacity * 2 / 3
 	stopFor := func(d time.Duration) func(*model) {
