@@ -95,6 +95,23 @@ func TestNewWritesWaitForAPrimaryThatIsSlowAfterAnOutage(t *testing.T) {
 	}
 }
 
+func TestLateWritesDoNotMakeAFloodPassForAnOutage(t *testing.T) {
+	const repeats, seconds = 100, 20
+	m := newModel(1)
+	m.run(capacity/3, 5)
+	from := m.second()
+	for range seconds {
+		m.run(5*capacity, 1)
+		for range repeats {
+			m.offer(m.links[0], 2*time.Second)
+		}
+	}
+	to, _ := m.run(0, 15)
+	if got := m.sum(from+2, to); got.refusedLate+got.timedOut > repeats*seconds {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func TestALoadThatThePrimaryCanTakeIsNeverRefused(t *testing.T) {
 	const usual = capacity * 2 / 3
 	stopFor := func(d time.Duration) func(*model) {

@@ -90,7 +90,7 @@ func (q *Queue) Add(w Write, now shard.Instant) Ticket {
 	case late:
 		heap.Push(&q.late, own)
 		q.level++ // A backlog that comes in slowly is no growing load.
-		if len(q.late) >= leastBacklog {
+		if len(q.late) >= leastBacklog && !q.Delivers(now) { // A flood has late writes too, but its primary confirms others.
 			q.backlogUntil = max(q.backlogUntil, w.Deadline)
 		}
 	case ofQuietShard:
