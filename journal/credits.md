@@ -102,3 +102,8 @@ Three runs after the change left none.
 
 - **A turn that ends when a primary takes nothing in.** Forwarders need no turn now, and clients have one of three places in the lock's queue. So I found no way for the intake to stop while rounds go on, and the rule would have had no test.
 - **A secondary that is the bottleneck.** Its delay counts as the commit's, up to a second. So a flood is then bounded, but its writes are late. That was not measured.
+
+## A queue behind an outage is no flood
+
+On 24 machines, new writes queued behind an outage's backlog and were refused as a flood. They now join the backlog until its deadlines have passed.
+That cut the writes that a restart fails from 32,000 to 48,000 down to 15,000 to 27,000. [The runs](rig-runs.md#question-is-that-worse-than-the-release) have the comparison with `6e8a7280`, and a first version that broke floods.

@@ -258,3 +258,39 @@ Few were overdue now, so it no longer works for callers that have gone. But it h
 ## Question: is that worse than the release?
 
 The machines differ by a factor of two from run to run, so the runs above cannot be compared. On the same machines, in turn, what do `6e8a7280` and this build confirm after a loss of all power?
+
+### The runs
+
+Each build ran on the same machines with 30,000 users, and lost all power twice. The primary's machine was not as full as in the last run, and `6e8a7280` did not collapse.
+All new builds have the fix for [the answers that were thrown away](credits.md), which had caused the `UNKNOWN` writes in calm. No later run had one.
+
+| Build | Sync set whole, s | Every shard has confirmed a write, s | Writes prompt from, s | Writes that failed |
+|---|---|---|---|---|
+| `6e8a7280` | 4.3, 5.5 | 7, 7 | 16, 16 | 12,900, 7,900 |
+| Credits | 6.6, 5.6 | 12, 8 | 20, 14 | 48,200, 32,000 |
+| And no refusal for a flood while a backlog's deadlines last | 4.8, 7.5 | 9, 10 | 16, 16 | 21,300, 27,400 |
+
+In the second restart of `6e8a7280`, one generator was late again from 18 to 26 s.
+
+**On machines where the release recovers, credits were worse, and still fail about twice as many writes.** The queue of new writes stood behind the outage's backlog, which looked like a flood, so most were refused for 7 s.
+With the last row's rule they join the backlog, and none failed that was sent 6 s or more after the restart. What remains was sent during the outage, and ran out of its 12 s. The release sends such writes with no limit, which is also what sank it on fuller machines.
+
+**That rule then broke the flood,** which I had feared and tried anyway. With 60,000 users and 100,200 writes a second, writes that had joined the backlog came again as late ones, and so renewed the rule.
+A million ended as `UNKNOWN`, refusals took 12 s, and only 6,400 of the 13,600 confirmed each second were in time. The model had no late writes in a flood, and shows it now that it has.
+
+That run went on with faults. A paused secondary cost a gap of 2.4 s, with a handover of the primary, and a secondary's loss of power 1.9 s. Every read was in time through both, and excess lag p99 was 795 and 516 ms against 76 in calm.
+Three losses of all power each failed 35,000 to 49,000 writes, and 99% of writes were not in time within 24 s. Six recorders' 414,971 operations passed every check of safety, as had 473,701 in the run before the comparison.
+
+## Question: does the narrower rule keep both?
+
+Late writes now count as an outage's only if they come while the primary confirms none. Are floods refused quickly again, and do restarts keep their gain?
+
+### The run
+
+Build 8d775dd2, with 30,000 users. The primary's machine was 83% busy in calm. None of 72 million answers was wrong, and no snapshot was sent. [The manual](../docs/scale.md#one-group-on-24-machines) has the figures.
+
+It keeps both. In the flood no write ended as `UNKNOWN`, and after the restarts only 61 failed that were sent 6 s or more after one. These are still open:
+
+- 83% of the confirmed writes were in time in the flood, and 90% were wanted. For 12 s after it, as few as 85% of a second's reads were in time, with 688 reattaches in all. That was not traced.
+- The last shard confirmed its first write 10 to 12 s after a restart, although the sync set was whole after 6.5 to 7.8 s.
+- After the second and third restart, the generator of us-east was 7 to 9 s late, and its host took 55% of its time. So only 70 to 85% of all requests were in time. The other five had 99.999% of their reads in time from 16 s on.

@@ -38,3 +38,25 @@ Meanwhile steps for peers held the primary's lock for half of the time, forwarde
 The last writes were last because they waited behind others whose callers had gone. So the cure is in how the nodes coordinate, and not in less work for each write.
 
 At eight times the load, the primary confirmed 14,300 writes a second, with its lock held for 93% of the time.
+
+## After it
+
+The build is 8d775dd2, with 30,000 users, on other machines. Calm is 20 s with no fault. The machines were quicker, so the calm figures show no gain of the redesign.
+
+| Request, in calm | Typical | Slowest 1% | The limit, counted as above |
+|---|---|---|---|
+| A read | 7.9 ms | 46 ms | 4.6 and 29 ms |
+| Excess lag | 7.7 ms | 74 ms | The same |
+| A write, beyond the round trips of its regions | 31 ms | 102 ms | About 10 ms typically |
+
+| Share of a machine's two cores, in calm | Nodes' own code | Their system calls | The network's tunnels | Taken by the host | Idle | Threads of nodes that wait for a core |
+|---|---|---|---|---|---|---|
+| The median server | 17% | 9% | 15% | 11% | 38% | 1.0 |
+| The 90th percentile, of each column by itself | 22% | 12% | 18% | 33% | | 2.5 |
+| The primary's | 23% | 12% | 21% | 10% | 16% | 2.7 |
+
+After the first of three restarts, the sync set was whole at 6.9 s. Half of the reads were in time at about 9 s and 99% at 12 s, and 99% of the writes at 16 s. The limit is still about 5 s.
+
+**What stands in the way is now processor time, and no longer the order of the work.** Under 4% of the writes that a recovering primary reads are overdue, against a quarter before.
+But its machine is up to 99% busy then, mostly with followers and their returning clients, so for some seconds it takes fewer writes than arrive.
+Packets cost a server as much as the nodes' own code does. So the next steps are fewer packets and wake-ups for each write, and a primary on the least busy machine.
