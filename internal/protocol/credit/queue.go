@@ -89,7 +89,7 @@ func (q *Queue) Add(w Write, now shard.Instant) Ticket {
 	switch own := (waiter{id: w.ID, since: now, deadline: w.Deadline}); kind {
 	case late:
 		heap.Push(&q.late, own)
-		q.level++ // A backlog that comes in slowly is no growing load.
+		q.level++                                            // A backlog that comes in slowly is no growing load.
 		if len(q.late) >= leastBacklog && !q.Delivers(now) { // A flood has late writes too, but its primary confirms others.
 			q.backlogUntil = max(q.backlogUntil, w.Deadline)
 		}
