@@ -34,6 +34,7 @@ func addShapeFlags(cmd *cobra.Command, o *devcluster.Options) {
 	f.IntVar(&o.Shards, "shards", 0, "shards (default 16)")
 	f.IntVar(&o.Followers, "followers", 0, followersHelp)
 	f.IntVar(&o.Regions, "regions", 0, "regions (default: all that --wan names, else 1)")
+	f.IntVar(&o.Zones, "zones", 0, "zones in each region, which its nodes take in turn (default: none)")
 	f.IntVar(&o.Fanout, "fanout", 0, "children of each node in a tree (default 8)")
 	f.IntVar(&o.SyncSets, "sync-sets", 0, "sync sets in each group of nodes (default 1)")
 	f.BoolVar(&o.LocalSync, "local-sync", false, localSyncHelp)
@@ -44,7 +45,7 @@ func addShapeFlags(cmd *cobra.Command, o *devcluster.Options) {
 }
 
 // shapeCounts are the flags of a local cluster for which zero means "default".
-var shapeCounts = []string{"nodes", "shards", "regions", "fanout", "sync-sets", "controls", "base-port"}
+var shapeCounts = []string{"nodes", "shards", "regions", "zones", "fanout", "sync-sets", "controls", "base-port"}
 
 // settleShape checks the flags of a local cluster once they are parsed. A zero that was
 // given never means the default.

@@ -44,6 +44,7 @@ that is still reading the replies to a pipeline with writes another twenty.`,
 	f := cmd.Flags()
 	f.StringVar((*string)(&o.ID), "id", hostName(), "this node's name; it must be unique, and stay the same")
 	f.StringVar((*string)(&o.Region), "region", defaultRegion, "this node's region")
+	f.StringVar((*string)(&o.Zone), "zone", "", "this node's zone within its region; roles spread over zones, and reads and trees prefer their own")
 	f.StringVar(&o.Host, "host", hostName(), "the machine's name; members of a sync set never share one. Without it, containers on one machine are one host")
 	f.StringVar(&o.Dir, "dir", "cascade-node", "`folder` for this node's data")
 	f.StringVar(&o.Listen, "listen", "127.0.0.1:7016", "`address` for other nodes and Go clients")

@@ -35,6 +35,7 @@ on base-port + 16 + 4i, and on the next two ports for RESP and HTTP.`,
 	f.StringVar(&m.Name, "name", "", "what the nodes are named after; it must be unique in the cluster, and stay the same (default --host)")
 	f.BoolVar(&m.SeparateHosts, "separate-hosts", false, "count each node as a host, so that a sync set may lie on one machine")
 	f.StringVar((*string)(&m.Region), "region", defaultRegion, "this machine's region")
+	f.StringVar((*string)(&m.Zone), "zone", "", "this machine's zone within its region")
 	f.StringVar(&m.Bind, "bind", "127.0.0.1", "`IP` address to listen on")
 	f.StringVar(&m.Advertise, "advertise", "", advertiseHelp)
 	f.IntVar(&m.BasePort, "base-port", defaultBasePort, "first of 4*nodes+16 ports; the first 16 are left for a control member")

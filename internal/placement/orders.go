@@ -33,6 +33,8 @@ type Orders struct {
 	Newcomers map[shard.NodeID]bool `json:"newcomers,omitempty"`
 	// Full has the nodes whose disks are nearly full, or too full for what the planner would give them.
 	Full map[shard.NodeID]bool `json:"full,omitempty"`
+	// ContendedHosts has the hosts that roles and reads should avoid. See Layout.Contended. It is never changed in place.
+	ContendedHosts map[string]bool `json:"contended_hosts,omitempty"`
 	// RegionHomes gives runs of slots a region for their primaries.
 	RegionHomes shard.Homes `json:"region_homes,omitempty"`
 	// ProposedHomes have their names and slots, but give no tags yet.
@@ -54,7 +56,8 @@ func (o Orders) equal(other Orders) bool {
 	return o.Policy == other.Policy && maps.Equal(o.States, other.States) && maps.Equal(o.Transfers, other.Transfers) &&
 		maps.Equal(o.Newcomers, other.Newcomers) && maps.Equal(o.Full, other.Full) && o.Basis == other.Basis && o.Levels == other.Levels &&
 		slices.Equal(o.RegionHomes, other.RegionHomes) && slices.Equal(o.ProposedHomes, other.ProposedHomes) &&
-		o.Retagged == other.Retagged && o.Splitting == other.Splitting && maps.Equal(o.HomeWeights, other.HomeWeights)
+		o.Retagged == other.Retagged && o.Splitting == other.Splitting && maps.Equal(o.HomeWeights, other.HomeWeights) &&
+		maps.Equal(o.ContendedHosts, other.ContendedHosts)
 }
 
 // Policy is what an operator may change while the cluster runs.

@@ -84,6 +84,9 @@ type BootID uint64
 // Region names a set of hosts with short links between them.
 type Region string
 
+// Zone names the hosts of a region that may fail together, such as a cloud's availability zone. It may be empty.
+type Zone string
+
 // Instant is a reading of one node's monotonic clock, in nanoseconds. The clock
 // counts through suspend. Readings from different boots cannot be compared.
 // Zero means "never", and every real reading is far above it.

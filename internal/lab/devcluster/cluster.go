@@ -48,6 +48,7 @@ type Node struct {
 	*Process
 	ID     shard.NodeID
 	Region shard.Region
+	Zone   shard.Zone
 	Addr   string
 	RESP   string
 	HTTP   string

@@ -33,6 +33,7 @@ type ProcessInfo struct {
 type NodeInfo struct {
 	ID     shard.NodeID `json:"id"`
 	Region shard.Region `json:"region"`
+	Zone   shard.Zone   `json:"zone,omitempty"`
 	ProcessInfo
 	RESP string `json:"resp"`
 	HTTP string `json:"http"`
@@ -48,7 +49,7 @@ func (c *Cluster) Manifest() Manifest {
 		m.Control = append(m.Control, info(p, c.ControlAddrs[i]))
 	}
 	for _, n := range c.Nodes {
-		m.Nodes = append(m.Nodes, NodeInfo{ID: n.ID, Region: n.Region, ProcessInfo: info(n.Process, n.Addr), RESP: n.RESP, HTTP: n.HTTP})
+		m.Nodes = append(m.Nodes, NodeInfo{ID: n.ID, Region: n.Region, Zone: n.Zone, ProcessInfo: info(n.Process, n.Addr), RESP: n.RESP, HTTP: n.HTTP})
 	}
 	for _, g := range c.Gateways {
 		m.Gateways = append(m.Gateways, GatewayInfo{ID: g.Name, Region: g.Region, PID: g.PID(), Argv: g.Argv, Log: g.Log, RESP: g.RESP, HTTP: g.HTTP})
@@ -87,7 +88,7 @@ func (c *Cluster) describe(o Options, s settings) {
 	machine := Machine{Binary: o.Binary, Dir: c.Dir, Bind: loopback, Control: c.ControlAddrs, Memory: cmp.Or(s.Memory, memoryShare(s.Spec.Nodes)), KeepLog: o.KeepLog, WAN: c.WAN, Credentials: c.Credentials.Dir()}
 	for i := range s.Spec.Nodes + o.Spares {
 		id := fmt.Sprint("n", i)
-		machine.Host, machine.Region = id, s.region(i)
+		machine.Host, machine.Region, machine.Zone = id, s.region(i), s.zone(i)
 		n := machine.node(id, ports, i)
 		if o.Faults {
 			n.takeFaults(c.Dir)
@@ -102,11 +103,11 @@ func (c *Cluster) describe(o Options, s settings) {
 func (m Machine) node(id string, ports portRange, index int) *Node {
 	wire, resp, http := ports.node(index)
 	n := &Node{
-		Process: newProcess(m.Binary, "node", m.Dir, "nodes", id), ID: shard.NodeID(id), Region: m.Region,
+		Process: newProcess(m.Binary, "node", m.Dir, "nodes", id), ID: shard.NodeID(id), Region: m.Region, Zone: m.Zone,
 		Addr: hostPort(m.Bind, wire), RESP: hostPort(m.Bind, resp), HTTP: hostPort(m.Bind, http),
 	}
 	n.URL = urlOf(n.HTTP, m.Credentials)
-	n.flags("id", id, "region", string(m.Region), "host", m.Host, "listen", n.Addr, "resp", n.RESP, "http", n.HTTP,
+	n.flags("id", id, "region", string(m.Region), "zone", string(m.Zone), "host", m.Host, "listen", n.Addr, "resp", n.RESP, "http", n.HTTP,
 		"advertise", m.Advertise, "control", strings.Join(m.Control, ","), "wan", m.WAN, "credentials", m.Credentials)
 	if m.RESPReadOnly {
 		n.Argv = append(n.Argv, "--resp-readonly")

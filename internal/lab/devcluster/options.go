@@ -36,6 +36,7 @@ type Options struct {
 	Shards    int
 	Followers int // For each shard. Default: min(DefaultFollowers, Nodes-3). See NoFollowers.
 	Regions   int // Default: all of WAN's, or one. Node i is in region i mod Regions.
+	Zones     int // In each region, whose nodes take them in turn. Default: none.
 	Fanout    int
 	SyncSets  int
 	LocalSync bool
@@ -74,6 +75,7 @@ type settings struct {
 	Format   int            `json:"format"`
 	Spec     placement.Spec `json:"spec"`
 	Regions  int            `json:"regions"`
+	Zones    int            `json:"zones,omitempty"`
 	Controls int            `json:"controls"`
 	BasePort int            `json:"base_port"`
 	Memory   int64          `json:"memory_bytes"`
@@ -90,6 +92,14 @@ func (s settings) region(node int) shard.Region {
 		return names[node%s.Regions]
 	}
 	return shard.Region(fmt.Sprint("r", node%s.Regions))
+}
+
+// zone returns z0, z1 and so on, or "" in a cluster without zones.
+func (s settings) zone(node int) shard.Zone {
+	if s.Zones <= 0 {
+		return ""
+	}
+	return shard.Zone(fmt.Sprint("z", node/s.Regions%s.Zones))
 }
 
 // readSettings returns nil for a folder that has no cluster yet.
@@ -140,7 +150,7 @@ func newSettings(o Options, distances placement.Distances) settings {
 		Fanout: o.Fanout, SyncSets: o.SyncSets, LocalSync: o.LocalSync, Distances: distances, Homes: o.Homes,
 	}
 	return settings{
-		Format: settingsFormat, Unfounded: true, Spec: spec.WithDefaults(), Regions: regions,
+		Format: settingsFormat, Unfounded: true, Spec: spec.WithDefaults(), Regions: regions, Zones: o.Zones,
 		Controls: cmp.Or(o.Controls, 1), BasePort: cmp.Or(o.BasePort, o.DefaultPort), Memory: o.Memory,
 	}
 }
@@ -166,6 +176,7 @@ func (s settings) resume(o Options, distances placement.Distances) (settings, er
 		{"shards", o.Shards != 0, o.Shards, s.Spec.Shards},
 		{"followers", o.Followers != 0, o.followers(), s.Spec.Followers},
 		{"regions", o.Regions != 0, o.Regions, s.Regions},
+		{"zones", o.Zones != 0, o.Zones, s.Zones},
 		{"fanout", o.Fanout != 0, o.Fanout, s.Spec.Fanout},
 		{"sync-sets", o.SyncSets != 0, o.SyncSets, s.Spec.SyncSets},
 		{"controls", o.Controls != 0, o.Controls, s.Controls},

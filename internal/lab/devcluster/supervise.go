@@ -40,6 +40,7 @@ type Machine struct {
 	// See journal/enough-disks.md.
 	SeparateHosts bool
 	Region        shard.Region
+	Zone          shard.Zone
 	Bind          string // The address to listen on.
 	Advertise     string // The address that others use. Default: Bind.
 	BasePort      int    // Ports are laid out as in a Cluster.

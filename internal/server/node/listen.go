@@ -35,7 +35,7 @@ func (l *listeners) close() {
 
 // describe returns where others find the node.
 func (l *listeners) describe(o Options) (placement.Node, error) {
-	node := placement.Node{ID: o.ID, Region: o.Region, Host: o.Host}
+	node := placement.Node{ID: o.ID, Region: o.Region, Zone: o.Zone, Host: o.Host}
 	advertised, err := auth.ParseAdvertised(o.Advertise)
 	if err != nil {
 		return node, err
