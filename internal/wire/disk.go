@@ -24,6 +24,8 @@ type DiskStatus struct {
 	Stalled time.Duration `json:"stalled_ns,omitempty"`
 	// Overdue is how long the log has waited for one sync, once that has lasted. A light load takes long to stall a disk that hangs.
 	Overdue time.Duration `json:"overdue_ns,omitempty"`
+	// Unread is how long reads of the state have waited without the end of any, once that has lasted.
+	Unread time.Duration `json:"unread_ns,omitempty"`
 
 	// The rest is for the node's own use. Once its log passes LogLimit, unless that is zero, writing
 	// out what it has taken would exhaust the disk. Spare is what it may still spend on new rows then.
@@ -31,8 +33,8 @@ type DiskStatus struct {
 	Spare    int64  `json:"-"`
 }
 
-// Behind returns how long the disk has been stalled or overdue, or zero.
-func (d DiskStatus) Behind() time.Duration { return max(d.Stalled, d.Overdue) }
+// Behind returns how long the disk has been stalled, overdue or unread, or zero.
+func (d DiskStatus) Behind() time.Duration { return max(d.Stalled, d.Overdue, d.Unread) }
 
 // Sound reports that the disk has room, and is not behind.
 func (d DiskStatus) Sound() bool { return d.Space == Ample && d.Behind() == 0 }

@@ -1,6 +1,6 @@
 # Running nodes do not follow a store that has grown
 
-Status: open.
+Status: fixed.
 
 **Found by** the tester of the operator's tools, on real processes.
 
@@ -8,6 +8,10 @@ Status: open.
 
 **Cause.** A pool has one endpoint for each address in `--control`, and never gains one. It learns of a move only from another connected endpoint or another node.
 
-**Why it is open.** No fix was tried, for lack of time. A client that is cut off could try the voters of its last list, through `recognize`.
+**Fix.** A node already asks for the list of members now and then. It now adds those that it lacks, drops added ones that have left, and saves the difference from `--control` in its folder.
 
-**Test.** `TestAClientOutlivesTheOnlyMemberThatItWasGiven`.
+- It adds an address only once the same store has answered there. Taking the whole list unasked was rejected, since behind address translation a node would count two unreachable members of three, and take itself for cut off.
+- It first asks each of its endpoints which member that is, since `--control` may name a member differently.
+- What it saved holds only while `--control` is the same. An operator who names a rebuilt store must not be overruled by a file.
+
+**Tests.** `TestAClientOutlivesTheOnlyMemberThatItWasGiven` and `TestAClientAddsNoMemberTwiceAndDropsThoseThatHaveLeft`.

@@ -1,6 +1,6 @@
 # A primary whose disk hangs on a read is not replaced
 
-Status: open.
+Status: fixed.
 
 **Found by** the tester of the core, with the delays of `--faults` on five nodes. No real device was hung.
 
@@ -10,8 +10,10 @@ With the whole disk hung, one blind put to any shard of that primary ended the w
 
 **Cause.** `client.submit` parks a write outside the core until its rows are fetched, with no time limit. The write never reaches the log, so no sync is owed, and only an owed sync counts as a hung disk. The connection's later writes to that shard wait behind it.
 
-**Fix.** None has been tried, since the bug was found too late to test one. One is left to try: note when a node's fetches last made progress, and treat 2 s without any, while one waits, as a hung disk. The primary then gives way, and `status` names it. A device that is only slow or busy must not cause failovers, nor must reads that hang on every member.
+**Fix.** The state counts the reads that wait for the device, and notes when one last ended. After 2 s with no end the disk hangs, as it does after 2 s with no sync, and the same rule makes the primary give way. `cascade status` names it.
+Measuring at the file, and not at the waiting write, tells a hung device from a busy one: a write that visits a thousand cold members can wait seconds while reads end all the time.
+A node whose own reads hang takes over from no slow primary. So reads that hang everywhere cost at most one handover for each node, which is how that node finds out.
 
-**Way out.** Kill the primary's process. An orderly stop can wait for the read.
+**Left.** One read that hangs while others end goes unnoticed, and an orderly stop can wait for a hung read.
 
-**Test.** `TestAPrimaryWhoseReadsHangIsReplaced` is expected to fail. It also checks the way out.
+**Tests.** `TestAPrimaryWhoseReadsHangIsReplaced` on real processes, and the stories `TestAPrimaryWhoseReadsHangGivesWay` and `TestReadsThatHangOnEveryMemberMoveNoShard`.

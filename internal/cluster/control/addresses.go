@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"log/slog"
 	"slices"
 	"sync/atomic"
 
@@ -16,6 +15,7 @@ import (
 // whereabouts are the address that an endpoint was given, and the one to which its member has moved, if any.
 type whereabouts struct {
 	given string
+	added bool // The store listed this member, and the operator did not.
 	moved atomic.Pointer[string]
 	dials atomic.Int64 // Since the last move or connection.
 }
@@ -86,68 +86,99 @@ func (c *Client) recognize(ctx context.Context, addrs []string) types.ID {
 
 // followMembers looks at the list of members whenever p.unsure says so, until ctx ends. It replaces only an
 // address that the same store has listed, so a client that knows the members under other ones keeps those, and none changes stores.
-func (p *pool) followMembers(ctx context.Context, recognize recognizer, log *slog.Logger) {
+func (p *pool) followMembers(ctx context.Context) {
 	listedBy := map[string]types.ID{}
+	saved := p.options.Learned
 	for {
-		var listed []string
-		var store types.ID
+		var list memberList
 		gone := func(e *endpoint) bool {
-			return listedBy[e.addr()] != 0 && !slices.Contains(listed, e.addr()) && e.conn.GetState() != connectivity.Ready
+			return listedBy[e.addr()] != 0 && !slices.Contains(list.addrs, e.addr()) && e.conn.GetState() != connectivity.Ready
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case listed = <-p.suggested:
-			if slices.ContainsFunc(p.endpoints, gone) {
-				store = recognize(ctx, listed)
+		case list.addrs = <-p.suggested:
+			if slices.ContainsFunc(p.all(), gone) || len(list.addrs) > len(p.all()) {
+				list.store = p.options.recognize(ctx, list.addrs)
 			}
 		case <-p.unsure:
-			listed, store = p.listedAddrs(ctx)
-			p.listed.Store(&listed)
+			list = p.listMembers(ctx)
+			p.listed.Store(new(list.addrs))
 		}
-		if store == 0 {
+		knownStore := func(e *endpoint) bool { return listedBy[e.addr()] == list.store }
+		if list.store == 0 || list.speaker == "" && !slices.ContainsFunc(p.all(), knownStore) {
 			continue
 		}
-		for _, addr := range listed {
-			listedBy[addr] = store
+		for _, addr := range list.addrs {
+			listedBy[addr] = list.store
 		}
-		for _, e := range p.endpoints {
-			free := slices.IndexFunc(listed, p.lacks)
-			if free < 0 || listedBy[e.addr()] != store || !gone(e) {
-				continue
+		for _, e := range p.all() {
+			if free := slices.IndexFunc(list.addrs, p.lacks); free >= 0 && knownStore(e) && gone(e) {
+				p.move(e, list.addrs[free])
 			}
-			if log != nil {
-				log.Warn("a control member has a new address; put it in --control before the next start", "old", e.given, "new", listed[free])
+		}
+		if p.options.OnLearned != nil {
+			p.dropUnlisted(list)
+			p.addListed(ctx, list)
+			if now := p.learned(); !now.equal(saved) {
+				p.options.OnLearned(now)
+				saved = now
 			}
-			e.moved.Store(&listed[free])
-			e.dials.Store(0)
-			e.redial()
 		}
 	}
 }
 
-func (p *pool) lacks(addr string) bool {
-	return !slices.ContainsFunc(p.endpoints, func(e *endpoint) bool { return e.addr() == addr })
+func (p *pool) move(e *endpoint, to string) {
+	if log := p.options.Logger; log != nil {
+		log.Warn("a control member has a new address; put it in --control", "old", e.given, "new", to)
+	}
+	e.moved.Store(&to)
+	e.dials.Store(0)
+	e.redial()
 }
 
-// listedAddrs returns the voters' addresses, as the first connected member to answer has them, and etcd's id of its store.
-func (p *pool) listedAddrs(ctx context.Context) (addrs []string, store types.ID) {
+func (p *pool) lacks(addr string) bool {
+	return !slices.ContainsFunc(p.all(), func(e *endpoint) bool { return e.addr() == addr })
+}
+
+// memberList is what one member says of its store. An outside etcd's has no addresses.
+type memberList struct {
+	store   types.ID // Zero if nobody has answered.
+	addrs   []string // Of the voters.
+	speaker string   // The one of addrs that has answered, if the client asked it.
+}
+
+// listMembers returns the list of the first connected member to answer.
+func (p *pool) listMembers(ctx context.Context) memberList {
 	for _, e := range p.fromPreferred() {
 		if e.conn.GetState() != connectivity.Ready {
 			continue
 		}
-		var header metadata.MD
-		call, cancel := context.WithTimeout(ctx, callTimeout)
-		list, err := etcdserverpb.NewClusterClient(e.conn).MemberList(call, &etcdserverpb.MemberListRequest{}, grpc.Header(&header))
-		if cancel(); err != nil {
+		if list := e.listMembers(ctx); list.store != 0 {
+			return list
+		}
+	}
+	return memberList{}
+}
+
+func (e *endpoint) listMembers(ctx context.Context) (list memberList) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var header metadata.MD
+	reply, err := etcdserverpb.NewClusterClient(e.conn).MemberList(ctx, &etcdserverpb.MemberListRequest{}, grpc.Header(&header))
+	if err != nil {
+		return memberList{}
+	}
+	list.store = types.ID(reply.GetHeader().GetClusterId())
+	for _, m := range reply.Members {
+		if len(header.Get(embeddedKey)) == 0 || m.IsLearner || len(m.ClientURLs) == 0 {
 			continue
 		}
-		for _, m := range list.Members {
-			if len(header.Get(embeddedKey)) > 0 && !m.IsLearner && len(m.ClientURLs) > 0 {
-				addrs = append(addrs, reachable(hostOf(m.ClientURLs), hostOf(m.PeerURLs)))
-			}
+		addr := reachable(hostOf(m.ClientURLs), hostOf(m.PeerURLs))
+		list.addrs = append(list.addrs, addr)
+		if m.ID == reply.GetHeader().GetMemberId() {
+			list.speaker = addr
 		}
-		return addrs, types.ID(list.GetHeader().GetClusterId())
 	}
-	return nil, 0
+	return list
 }

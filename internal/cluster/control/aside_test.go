@@ -64,7 +64,7 @@ func TestTheMembersAreListedByOneThatHasAnswered(t *testing.T) {
 	which, _ := s.setAside()
 	c := dial(t, Options{Endpoints: []string{s.members[2].Listen, s.members[which].Listen}})
 	eventually(t, func() error { _, err := c.pool.commit(t.Context(), currentRead); return err })
-	c.pool.preferred.Store(1) // As announce does.
+	c.pool.preferred.Store(c.pool.all()[1]) // As announce does.
 	eventually(t, func() error {
 		ctx, cancel := context.WithTimeout(t.Context(), memberTimeout)
 		defer cancel()
@@ -98,7 +98,7 @@ func TestAMemberThatHearsNoOtherFailsSoundingsButIsNotNamedAmongTheDead(t *testi
 	c := s.watchAll()
 	s.stop(0, 1)
 	eventually(t, func() error {
-		if !c.pool.endpoints[2].silent() {
+		if !c.pool.all()[2].silent() {
 			return errors.New("the survivor still takes part")
 		}
 		return nil

@@ -34,6 +34,9 @@ type Options struct {
 	Endpoints []string // HOST:PORT of each member.
 	// Logger, if set, is told of a long wait, and of members that move. A node must set it.
 	Logger *slog.Logger
+	// OnLearned, if set, makes the client follow a store that grows. It gets what to pass as Learned at the next start.
+	OnLearned func(Learned)
+	Learned   Learned
 	// Dialer, if set, opens the connections.
 	Dialer func(ctx context.Context, addr string) (net.Conn, error)
 	// Credentials are a server's, or nil for a store that has none.

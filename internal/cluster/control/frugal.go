@@ -15,7 +15,7 @@ import (
 // SetFrugal says whether the client keeps only one connection, as Options.Frugal does at the start.
 func (c *Client) SetFrugal(frugal bool) {
 	if was := c.pool.frugal.Swap(frugal); was && !frugal {
-		for _, e := range c.pool.endpoints {
+		for _, e := range c.pool.all() {
 			e.conn.Connect()
 		}
 	}
@@ -27,7 +27,7 @@ func (p *pool) keeps(e *endpoint) bool { return !p.frugal.Load() || e == p.curre
 // tidy hangs up on the members that calls have stopped using, until ctx ends.
 func (p *pool) tidy(ctx context.Context) {
 	for clock.Sleep(ctx, tidyEvery) == nil {
-		for _, e := range p.endpoints {
+		for _, e := range p.all() {
 			if !p.keeps(e) && e.conn.GetState() == connectivity.Ready && time.Since(*p.calledAt.Load()) > eagerFor {
 				_ = (*e.socket.Load()).Close()
 			}

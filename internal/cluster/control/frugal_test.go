@@ -35,7 +35,7 @@ func TestAFrugalClientKeepsOneConnectionAndStillGetsPastMembersThatFail(t *testi
 			must(t, err)
 			time.Sleep(time.Minute)
 			connected := 0
-			for _, e := range c.pool.endpoints {
+			for _, e := range c.pool.all() {
 				if e.conn.GetState() == connectivity.Ready {
 					connected++
 				}

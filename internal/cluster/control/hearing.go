@@ -26,7 +26,7 @@ func (h *hearing) outdates(failedAt *time.Time) bool {
 func (c *Client) hearAgain() {
 	c.hearing.regainedAt.Store(new(time.Now()))
 	c.hearing.lostAt.Store(nil)
-	for _, member := range c.pool.endpoints {
+	for _, member := range c.pool.all() {
 		member.redial()
 	}
 }

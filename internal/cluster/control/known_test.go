@@ -65,23 +65,3 @@ func TestARebuildKeepsAHoldThatTheStoreForgot(t *testing.T) {
 		bug.Error("the hold is gone after the rebuild")
 	}
 }
-
-// A client that was given one address of three is like one that started before the store grew.
-func TestAClientOutlivesTheOnlyMemberThatItWasGiven(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Sometimes(t, "grown-store-is-not-followed", "the client has lost the store")
-	s := newTrio(t)
-	s.awaitWhole()
-	c, restarted := dial(t, Options{Endpoints: []string{s.members[0].Listen}, Logger: quiet}), s.dial(1)
-	eventually(t, func() error {
-		if signal(c.pool.unsure); len(c.MemberAddrs()) != len(s.members) {
-			return errors.New("the client has not seen every member")
-		}
-		return nil
-	})
-	s.stop(0)
-	eventually(t, func() error { return restarted.write(t.Context(), clientv3.OpPut("k", "")) })
-	if err := c.write(t.Context(), clientv3.OpPut("k", "")); err != nil {
-		bug.Errorf("the client has lost the store: %v", err)
-	}
-}

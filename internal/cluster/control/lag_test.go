@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -86,8 +87,9 @@ func TestAWatchLeavesAMemberWhoseDiskHangs(t *testing.T) {
 			var via atomic.Int32
 			fetch := func(ctx context.Context, op clientv3.Op) (*endpoint, *clientv3.TxnResponse, error) {
 				reply, err := watcher.pool.queue(ctx, txn{then: []clientv3.Op{op}})
-				via.Store(watcher.pool.preferred.Load())
-				return watcher.pool.endpoints[via.Load()], reply, err
+				e := watcher.pool.current()
+				via.Store(int32(slices.Index(watcher.pool.all(), e)))
+				return e, reply, err
 			}
 			background(t, func(ctx context.Context) {
 				retry(ctx, func() {

@@ -26,13 +26,13 @@ func (n *nearness) passedOver() bool {
 
 // preferNearest returns the endpoint for a call. A swap by way of another region can take
 // three times as long, and which member connected or answered first is often chance.
-func (p *pool) preferNearest() int32 {
+func (p *pool) preferNearest() *endpoint {
 	was := p.preferred.Load()
 	best := was
-	for i, e := range p.endpoints {
-		gain := time.Duration(p.endpoints[best].trip.Load() - e.trip.Load())
+	for _, e := range p.all() {
+		gain := time.Duration(best.trip.Load() - e.trip.Load())
 		if gain >= nearerBy && !e.passedOver() && e.conn.GetState() == connectivity.Ready && p.strain.Load() == 0 {
-			best = int32(i)
+			best = e
 		}
 	}
 	p.preferred.CompareAndSwap(was, best)
@@ -40,9 +40,9 @@ func (p *pool) preferNearest() int32 {
 }
 
 // passOver prefers another endpoint to one that has not answered in time.
-func (p *pool) passOver(slow, to int32) {
+func (p *pool) passOver(slow, to *endpoint) {
 	if slow != to {
-		p.endpoints[slow].passedOverAt.Store(new(time.Now()))
+		slow.passedOverAt.Store(new(time.Now()))
 		p.preferred.CompareAndSwap(slow, to)
 	}
 }

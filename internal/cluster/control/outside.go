@@ -105,23 +105,24 @@ func (e *endpoint) keepExamining(ctx context.Context) {
 // quorum with others that have gone back, so it takes most of them, as in a rollCall.
 func (p *pool) beforeSwap(ctx context.Context) (context.Context, error) {
 	embedded := func(e *endpoint) bool { last := e.examiner.passed(); return last != nil && !last.outside }
-	if p.endpoints[0].examiner == nil {
+	if !p.options.Examines {
 		return ctx, nil
 	}
-	if slices.ContainsFunc(p.endpoints, embedded) {
+	endpoints := p.all()
+	if slices.ContainsFunc(endpoints, embedded) {
 		return context.WithValue(ctx, swapping{}, swapping{}), nil
 	}
 	p.noteCall()
-	results := make(chan error, len(p.endpoints))
-	for _, e := range p.endpoints {
+	results := make(chan error, len(endpoints))
+	for _, e := range endpoints {
 		go func() { results <- e.examine(ctx) }()
 	}
 	var failures []error
-	for answered := range p.endpoints {
+	for answered := range endpoints {
 		if err := <-results; err != nil {
 			failures = append(failures, err)
 		}
-		if most := 2*(answered+1-len(failures)) > len(p.endpoints); most || slices.ContainsFunc(p.endpoints, embedded) {
+		if most := 2*(answered+1-len(failures)) > len(endpoints); most || slices.ContainsFunc(endpoints, embedded) {
 			return context.WithValue(ctx, swapping{}, swapping{mostExamined: most}), nil
 		}
 	}

@@ -123,7 +123,7 @@ func swapWins(t *testing.T, c *Client, last Restart) bool {
 
 // examined returns the last Restart once the client has examined every member.
 func examined(t *testing.T, c *Client) Restart {
-	for _, e := range c.pool.endpoints {
+	for _, e := range c.pool.all() {
 		eventually(t, func() error { return e.examine(t.Context()) })
 	}
 	return lastRestart(t, c)
@@ -170,7 +170,7 @@ func TestASwapWaitsForMostMembersOfAnOutsideEtcd(t *testing.T) {
 	gone := []string{devclustertest.FreeAddr(t), devclustertest.FreeAddr(t)}
 	minority := dial(t, Options{Endpoints: append(gone, addrs[0]), Cluster: "test", Examines: true})
 	majority := dial(t, Options{Endpoints: append(addrs, gone[0]), Cluster: "test", Examines: true})
-	for _, e := range majority.pool.endpoints[:2] {
+	for _, e := range majority.pool.all()[:2] {
 		eventually(t, func() error { return e.examine(t.Context()) })
 	}
 	last := lastRestart(t, minority)

@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -30,12 +29,12 @@ func (t txn) onlyReads() bool {
 // pool chooses among the members itself. etcd's own client spreads calls over
 // all of them, and keeps sending a share to one that is paused.
 type pool struct {
-	endpoints []*endpoint
-	extraTime time.Duration
+	options   Options
+	endpoints atomic.Pointer[[]*endpoint] // Replaced whole, under mu.
 	frugal    atomic.Bool
-	preferred atomic.Int32 // The endpoint that is nearest, connected first, or has answered in its place.
-	answered  atomic.Int32 // The endpoint that won the last race.
-	strain    atomic.Int32 // Queued calls that have timed out since a quick answer.
+	preferred atomic.Pointer[endpoint] // The one that is nearest, connected first, or has answered in its place.
+	answered  atomic.Pointer[endpoint] // The one that won the last race.
+	strain    atomic.Int32             // Queued calls that have timed out since a quick answer.
 
 	calledAt  atomic.Pointer[time.Time]
 	called    chan struct{} // Gets a value for a call,
@@ -54,32 +53,43 @@ func newPool(o Options) (*pool, error) {
 		return nil, errors.New("no address of the control store was given")
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	p := &pool{extraTime: o.extraTime, connected: make(chan struct{}), called: make(chan struct{}, 1), failed: make(chan struct{}, 1), stop: stop}
+	p := &pool{options: o, connected: make(chan struct{}), called: make(chan struct{}, 1), failed: make(chan struct{}, 1), stop: stop}
 	p.unsure, p.suggested = make(chan struct{}, 1), make(chan []string, 1)
 	p.calledAt.Store(new(time.Time))
-	for _, addr := range o.Endpoints {
-		e, err := newEndpoint(addr, o)
-		if err != nil {
-			p.close()
-			return nil, fmt.Errorf("control store address %q is not HOST:PORT: %w", addr, err)
-		}
-		p.endpoints = append(p.endpoints, e)
+	endpoints, err := o.firstEndpoints()
+	p.endpoints.Store(&endpoints)
+	if err != nil {
+		p.close()
+		return nil, err
 	}
 	if p.frugal.Store(o.Frugal); o.Frugal { // So the clients of a member that fails spread over the others too.
-		rand.Shuffle(len(p.endpoints), func(i, j int) { p.endpoints[i], p.endpoints[j] = p.endpoints[j], p.endpoints[i] })
+		rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
 	}
-	for i, e := range p.endpoints {
-		go e.keepWarm(func() bool { return p.keeps(e) }, func() { p.announce(int32(i)); signal(p.unsure) }, func() { signal(p.failed); signal(p.unsure) })
-		if o.Examines {
-			go e.keepExamining(ctx)
-		}
+	p.preferred.Store(endpoints[0])
+	p.answered.Store(endpoints[0])
+	for _, e := range endpoints {
+		p.start(ctx, e)
 	}
 	go p.redial(ctx)
 	go p.tidy(ctx)
-	if len(p.endpoints) > 1 || o.Logger != nil { // Otherwise the client is meant for one member.
-		go p.followMembers(ctx, o.recognize, o.Logger)
+	if len(endpoints) > 1 || o.Logger != nil { // Otherwise the client is meant for one member.
+		go p.followMembers(ctx)
 	}
 	return p, nil
+}
+
+func (p *pool) all() []*endpoint { return *p.endpoints.Load() }
+
+// start keeps an endpoint connected until it is closed.
+func (p *pool) start(ctx context.Context, e *endpoint) {
+	ctx, closed := context.WithCancel(ctx)
+	go func() {
+		defer closed()
+		e.keepWarm(func() bool { return p.keeps(e) }, func() { p.announce(e); signal(p.unsure) }, func() { signal(p.failed); signal(p.unsure) })
+	}()
+	if p.options.Examines {
+		go e.keepExamining(ctx)
+	}
 }
 
 func signal(c chan<- struct{}) {
@@ -90,19 +100,21 @@ func signal(c chan<- struct{}) {
 }
 
 func (p *pool) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	p.stop()
-	for _, e := range p.endpoints {
+	for _, e := range p.all() {
 		_ = e.conn.Close()
 	}
 }
 
 // announce reports that an endpoint has connected. The first is probably the nearest,
 // so a fleet's calls and watches spread over the members.
-func (p *pool) announce(i int32) {
+func (p *pool) announce(e *endpoint) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.current().conn.GetState() != connectivity.Ready {
-		p.preferred.Store(i)
+		p.preferred.Store(e)
 	}
 	close(p.connected)
 	p.connected = make(chan struct{})
@@ -111,7 +123,7 @@ func (p *pool) announce(i int32) {
 // redial paces the dials of failing members. A node whose shards are healthy makes no
 // calls, so an outage costs it little. No failover waits for a frugal one sooner than VouchGrace.
 func (p *pool) redial(ctx context.Context) {
-	for pause, turn := minRedial, rand.N(len(p.endpoints)); ctx.Err() == nil; {
+	for pause, turn := minRedial, rand.N(len(p.all())); ctx.Err() == nil; {
 		var due <-chan time.Time
 		var called <-chan struct{}
 		frugal := p.frugal.Load()
@@ -133,8 +145,9 @@ func (p *pool) redial(ctx context.Context) {
 			pause = minRedial
 		case <-due:
 			turn++
-			for i, e := range p.endpoints {
-				if eager || i == turn%len(p.endpoints) {
+			endpoints := p.all()
+			for i, e := range endpoints {
+				if eager || i == turn%len(endpoints) {
 					e.redial()
 				}
 			}
@@ -147,7 +160,7 @@ func (p *pool) awaitAny(ctx context.Context) {
 	p.mu.Lock()
 	connected := p.connected
 	p.mu.Unlock()
-	if len(p.failing()) == len(p.endpoints) {
+	if len(p.failing()) == len(p.all()) {
 		select {
 		case <-connected:
 		case <-ctx.Done():
@@ -157,7 +170,7 @@ func (p *pool) awaitAny(ctx context.Context) {
 
 // failing returns the addresses whose last dial has failed.
 func (p *pool) failing() (addrs []string) {
-	for _, e := range p.endpoints {
+	for _, e := range p.all() {
 		if e.conn.GetState() == connectivity.TransientFailure {
 			addrs = append(addrs, e.addr())
 		}
@@ -169,15 +182,15 @@ func (p *pool) failing() (addrs []string) {
 // half of them or more, or WatchLayout finds no quorum behind them. A dial from before the store's return counts for no cut. It sends nothing.
 func (c *Client) Unreached() (addrs []string, cut bool) {
 	outdated := 0
-	for _, e := range c.pool.endpoints {
+	for _, e := range c.pool.all() {
 		if e.conn.GetState() == connectivity.TransientFailure || e.silent() {
 			if addrs = append(addrs, e.addr()); !e.silent() && c.hearing.outdates(e.failedAt.Load()) {
 				outdated++
 			}
 		}
 	}
-	if cut = 2*(len(addrs)-outdated) >= len(c.pool.endpoints); cut { // Without a quorum, not even a sound member can take part.
-		for _, e := range c.pool.endpoints {
+	if cut = 2*(len(addrs)-outdated) >= len(c.pool.all()); cut { // Without a quorum, not even a sound member can take part.
+		for _, e := range c.pool.all() {
 			addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == e.addr() && e.runsAside() })
 		}
 	}
@@ -190,15 +203,19 @@ func (p *pool) noteCall() {
 	signal(p.called)
 }
 
-func (p *pool) current() *endpoint { return p.endpoints[p.preferred.Load()] }
+func (p *pool) current() *endpoint { return p.preferred.Load() }
 
-func (p *pool) fromPreferred() []*endpoint {
-	first := p.preferred.Load()
-	return slices.Concat(p.endpoints[first:], p.endpoints[:first])
+func (p *pool) fromPreferred() []*endpoint { return p.from(p.current()) }
+
+// from returns all endpoints, beginning with first unless that has just been dropped.
+func (p *pool) from(first *endpoint) []*endpoint {
+	endpoints := p.all()
+	i := max(0, slices.Index(endpoints, first))
+	return slices.Concat(endpoints[i:], endpoints[:i])
 }
 
 // proven is for a call that follows a race, and goes to one member. The preferred one may only have been quick to connect.
-func (p *pool) proven() *endpoint { return p.endpoints[p.answered.Load()] }
+func (p *pool) proven() *endpoint { return p.answered.Load() }
 
 // commit is for the calls that few make, and that a failover waits for.
 func (p *pool) commit(ctx context.Context, t txn) (*clientv3.TxnResponse, error) {
@@ -227,26 +244,27 @@ func (p *pool) queue(ctx context.Context, t txn) (*clientv3.TxnResponse, error) 
 // race sends t to the preferred endpoint, and to one more each time that one
 // fails or hedgeAfter passes. The first answer wins.
 func (p *pool) race(ctx context.Context, t txn, timeout, hedgeAfter time.Duration) (*clientv3.TxnResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout+p.extraTime)
+	ctx, cancel := context.WithTimeout(ctx, timeout+p.options.extraTime)
 	defer cancel()
 	if p.noteCall(); p.frugal.Load() {
 		hedgeAfter = max(hedgeAfter, frugalHedge)
 	}
 	type result struct {
-		from  int32
+		from  *endpoint
 		reply *clientv3.TxnResponse
 		err   error
 	}
-	count, first := int32(len(p.endpoints)), p.preferNearest()
+	order := p.from(p.preferNearest())
+	count, first := len(order), order[0]
 	results := make(chan result, count)
-	var sent, failed int32
+	var sent, failed int
 	began := time.Now()
 	for {
 		var hedge <-chan time.Time
 		if sent < count {
-			to := (first + sent) % count
+			to := order[sent]
 			go func() {
-				reply, err := p.endpoints[to].commit(ctx, t)
+				reply, err := to.commit(ctx, t)
 				results <- result{to, reply, err}
 			}()
 			sent++
@@ -261,11 +279,11 @@ func (p *pool) race(ctx context.Context, t txn, timeout, hedgeAfter time.Duratio
 				return r.reply, nil
 			}
 			if failed++; failed == count || ctx.Err() != nil {
-				p.passOver(first, (first+1)%count)
+				p.passOver(first, order[1%count])
 				return nil, r.err
 			}
 			if failed == count/2+1 && hedgeAfter == hedgeDelay && t.onlyReads() { // An election has failed it, and the rest may be cut off.
-				cutOff := time.AfterFunc(callTimeout+p.extraTime-time.Since(began), cancel)
+				cutOff := time.AfterFunc(callTimeout+p.options.extraTime-time.Since(began), cancel)
 				defer cutOff.Stop()
 			}
 		}

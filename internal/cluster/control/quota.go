@@ -101,7 +101,7 @@ func (c *Client) relieve(ctx context.Context, history *ownHistory, revision int6
 	if err := history.drop(ctx, revision); err != nil {
 		return err
 	}
-	for _, e := range c.pool.endpoints {
+	for _, e := range c.pool.all() {
 		if err := e.shrink(ctx); err != nil {
 			return fmt.Errorf("%s: %w", e.addr(), err)
 		}

@@ -17,7 +17,7 @@ import (
 // Sound asks each member for a sign of life, and does not wait. A frozen member keeps its connections, so without
 // this Unreached learns of it only from the keepalive. A frugal client asks nothing, so the load follows the groups.
 func (c *Client) Sound() {
-	for _, e := range c.pool.endpoints {
+	for _, e := range c.pool.all() {
 		if !c.pool.frugal.Load() {
 			e.sound()
 		}
@@ -29,7 +29,7 @@ func (p *pool) soundAside(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var asking sync.WaitGroup
-	for _, e := range p.endpoints {
+	for _, e := range p.all() {
 		asking.Go(func() {
 			if !p.frugal.Load() && e.conn.GetState() == connectivity.Ready && e.awaitAnswer(ctx) == codes.FailedPrecondition {
 				e.sound()
@@ -71,7 +71,7 @@ func (e *endpoint) awaitAnswer(ctx context.Context) (answer codes.Code) {
 // closed those that it had, so its watchers have left it.
 func (p *pool) anyHangs(ctx context.Context) bool {
 	var asking sync.WaitGroup
-	for _, e := range p.endpoints {
+	for _, e := range p.all() {
 		asking.Go(func() {
 			socket, err := e.open(ctx, e.addr())
 			if err == nil {

@@ -15,6 +15,8 @@ func (s *Survey) examineDisk(f *findings, node shard.NodeID) {
 		f.add(finding{Warning, DiskStalled, "the disk is so far behind that it takes no more", "Check the disk, and what else uses it. The node's log has more."}, node)
 	case status.Disk.Overdue > 0:
 		f.add(finding{Warning, DiskStalled, "the disk has not finished a sync for seconds, so it can confirm no write", "Check the disk, and what else uses it. Stop no other node of its group meanwhile."}, node)
+	case status.Disk.Unread > 0:
+		f.add(finding{Warning, DiskStalled, "the disk has not finished a read for seconds", "Check the disk, and what else uses it. If it does not recover, kill the node."}, node)
 	}
 }
 

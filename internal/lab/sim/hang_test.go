@@ -48,6 +48,31 @@ func TestAHungDiskIsEvictedWithNobodyToReplaceIt(t *testing.T) {
 	}
 }
 
+func TestAPrimaryWhoseReadsHangGivesWay(t *testing.T) {
+	tell(t, `
+		cluster nodes=6
+		load 50ms
+		advance 3s
+		hang-reads a
+		within 1s a.member=no size=3 writable=yes
+		advance 20s
+		expect gap<1s
+	`)
+}
+
+func TestReadsThatHangOnEveryMemberMoveNoShard(t *testing.T) {
+	tell(t, `
+		cluster nodes=3
+		load 50ms
+		advance 3s
+		hang-reads b
+		hang-reads c
+		hang-reads a
+		advance 20s
+		expect epoch=1 gap<1s
+	`)
+}
+
 func TestDisksThatAreAllSlowDoNotHang(t *testing.T) {
 	tell(t, `
 		cluster nodes=6

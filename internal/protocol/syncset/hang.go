@@ -71,7 +71,13 @@ func (s *Set) diskMayHang(node shard.NodeID, within time.Duration) bool {
 
 func (p *primary) ownDiskHangs() bool {
 	since := p.ownDisk.owedSince
-	return since != 0 && p.host.Now.Sub(max(since, p.host.AwokeAt)) > blockedAfter+p.host.Peers.Slack()
+	return p.readsHang() || since != 0 && p.host.Now.Sub(max(since, p.host.AwokeAt)) > blockedAfter+p.host.Peers.Slack()
+}
+
+// readsHang reports that this node's disk has long ended no read, so a write that needs a row from it would wait for good.
+// Such a node also takes over from no slow primary, so reads that hang everywhere do not pass a shard around for ever.
+func (s *Set) readsHang() bool {
+	return min(s.host.Disk.Unread, s.host.Now.Sub(s.host.AwokeAt)) > DiskHangsAfter+s.host.Peers.Slack()
 }
 
 // replacesHungFirst reports that a primary whose disk hangs has a member whose disk may hang too.

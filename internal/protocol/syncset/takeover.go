@@ -332,6 +332,7 @@ const primarySlow = "the primary's disk or network is slow"
 func (s *Set) onHandover(from *peer.Peer, m *wire.Handover) {
 	switch {
 	case !s.maySucceed(from, m.Epoch):
+	case m.Slow && s.readsHang():
 	case m.Slow:
 		s.node.bench(from.Member(), slowCooldown)
 		s.succeed(primarySlow, false)

@@ -9,14 +9,11 @@ import (
 
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
 )
 
 func TestAPrimaryWhoseReadsHangIsReplaced(t *testing.T) {
 	t.Parallel()
-	// A busy machine can replace the primary for reasons of its own.
-	bug := knownbug.Sometimes(t, "hung-read-parks-writes", "confirmed no write")
 	c := startLarge(t, 1, 0)
 	c.load(2000, 1, func(_ string, i int) cascade.Op {
 		return cascade.CommandOp([]string{"ZADD", coldKey, strconv.Itoa(i), strconv.Itoa(i)})
@@ -27,9 +24,9 @@ func TestAPrimaryWhoseReadsHangIsReplaced(t *testing.T) {
 	primary := c.Cluster.Nodes[slices.IndexFunc(c.Cluster.Nodes, func(n *devcluster.Node) bool { return n.Name == string(at.Primary) })]
 	noError(t, primary.SetFaults(fault.Rules{ReadDelay: hungRead}))
 	if err := c.writeColdRow(12 * time.Second); err != nil {
-		bug.Errorf("the shard confirmed no write while its primary's reads hung: %v", err)
+		t.Errorf("the shard confirmed no write while its primary's reads hung: %v", err)
 	}
-	primary.Kill() // The documented way out.
+	primary.Kill() // An orderly stop would wait for the read.
 	noError(t, c.writeColdRow(time.Minute))
 }
 

@@ -142,5 +142,5 @@ func (c collector) storageGauges(disk wire.DiskStatus, gauge func(name, help str
 		gauge("index_budget_bytes", "Memory that those may take.", float64(budget))
 	}
 	gauge("disk_full", "1 while the disk is full. The node's sync sets replace it, or else take only deletes.", full)
-	gauge("disk_stalled_seconds", "How long the disk has been too far behind to take more, or has been overdue with one sync, or 0.", disk.Behind().Seconds())
+	gauge("disk_stalled_seconds", "How long the disk has been too far behind to take more, or has been overdue with a sync or a read, or 0.", disk.Behind().Seconds())
 }

@@ -2,10 +2,30 @@ package node
 
 import (
 	"context"
+	"encoding/json"
 
+	"github.com/cascade-kv/cascade/internal/cluster/control"
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
+
+// learnedAddrs returns what earlier runs have learned of the control members. Without it, the node begins at --control.
+func (n *node) learnedAddrs() (learned control.Learned) {
+	if json.Unmarshal(n.folder.StoreAddrs(), &learned) != nil {
+		return control.Learned{}
+	}
+	return learned
+}
+
+func (n *node) saveLearnedAddrs(learned control.Learned) {
+	text, err := json.Marshal(learned)
+	if err == nil {
+		err = n.folder.SaveStoreAddrs(text)
+	}
+	if err != nil {
+		n.Logger.Warn("cannot save the control members' addresses; put them in --control before the next start", "error", err)
+	}
+}
 
 // seekStore asks a shard's other nodes where the control store is, until ctx ends. If all its
 // members have moved, a node that has been started with their new addresses knows.

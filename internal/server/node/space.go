@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/cascade-kv/cascade/internal/protocol/core"
+	"github.com/cascade-kv/cascade/internal/protocol/syncset"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/volume"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -47,6 +48,9 @@ func (n *node) watchDisk(ctx context.Context) {
 			keptUpAt = now
 		} else if behind := now.Sub(keptUpAt); behind >= stalledAfter {
 			disk.Stalled = behind
+		}
+		if waited := n.state.ReadsWaited(now); waited >= syncset.DiskHangsAfter {
+			disk.Unread = waited
 		}
 		if disk.Bytes != 0 {
 			n.log.Fit(disk.Free, disk.Reserve)

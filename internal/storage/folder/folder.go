@@ -34,6 +34,7 @@ var (
 const (
 	bootsName  = "boots"
 	layoutName = "layout"
+	storeName  = "control-addresses"
 	logName    = "log"
 	stateName  = "state"
 
@@ -62,7 +63,7 @@ type Folder struct {
 	old      oldBoots
 	distrust error
 	// What these files hold. They are read by Open, which can report a failure.
-	layout, standing []byte
+	layout, standing, storeAddrs []byte
 }
 
 // Open locks the folder of the given node. It creates a folder that is missing
@@ -116,6 +117,9 @@ func (f *Folder) inspect() error {
 		return err
 	}
 	if f.standing, err = f.readOptional(standingName, maxLabelBytes); err != nil {
+		return err
+	}
+	if f.storeAddrs, err = f.readOptional(storeName, maxLabelBytes); err != nil {
 		return err
 	}
 	if !has(bootsName) && !has(logName) && !has(stateName) {
@@ -207,6 +211,16 @@ func (f *Folder) Layout() []byte {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.layout
+}
+
+// SaveStoreAddrs keeps what the node has learned of the control members' addresses. Calls must not overlap.
+func (f *Folder) SaveStoreAddrs(addrs []byte) error { return f.save(storeName, addrs, &f.storeAddrs) }
+
+// StoreAddrs returns what SaveStoreAddrs last kept, or nil if that was missing or damaged.
+func (f *Folder) StoreAddrs() []byte {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.storeAddrs
 }
 
 // Close releases the folder.

@@ -56,7 +56,7 @@ type disk struct {
 	gaps      chan keySpan // See gapFinder.
 	residency residency
 	waiting   func(begun bool) // See Options.Waiting.
-	coldUntil atomic.Int64     // A shard.Instant. See Store.Cold.
+	reads     deviceReads
 
 	verifyBytes int64    // See Options.VerifyBytes.
 	unverified  []string // The files that Open left for scrub.
@@ -87,7 +87,7 @@ func newDisk(opts Options, lock *pebble.Lock) *disk {
 	d.gaps = make(chan keySpan, 1)
 	d.residency.budget, d.waiting = opts.share(indexShare), opts.Waiting
 	d.opts = &pebble.Options{
-		FS:                    &pacedFS{dirGuardFS{quickFS{d.fs, &d.coldUntil}, d}, d},
+		FS:                    &pacedFS{dirGuardFS{quickFS{d.fs, &d.reads}, d}, d},
 		Lock:                  lock,
 		DisableWAL:            true,
 		FormatMajorVersion:    pebbleFormat,

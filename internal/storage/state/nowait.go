@@ -2,6 +2,7 @@ package state
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,13 +15,46 @@ import (
 const maxQuickBytes = 64 << 10
 
 // Cold reports that reads of the disk have lately had to wait for the device.
-func (s *Store) Cold(now shard.Instant) bool { return int64(now) < s.disk.coldUntil.Load() }
+func (s *Store) Cold(now shard.Instant) bool { return int64(now) < s.disk.reads.coldUntil.Load() }
+
+// ReadsWaited returns how long reads have waited for the device without the end of any, or zero.
+func (s *Store) ReadsWaited(now shard.Instant) time.Duration {
+	if s.disk.reads.waiting.Load() == 0 {
+		return 0
+	}
+	return max(0, now.Sub(shard.Instant(s.disk.reads.progressAt.Load())))
+}
+
+// deviceReads follows the reads that the page cache could not answer.
+type deviceReads struct {
+	waiting    atomic.Int32
+	progressAt atomic.Int64 // When one last ended, or began while none waited.
+	coldUntil  atomic.Int64
+}
+
+func (r *deviceReads) begin() (now shard.Instant) {
+	now = clock.Now()
+	if r.waiting.Load() == 0 {
+		r.progressAt.Store(int64(now))
+	}
+	r.waiting.Add(1)
+	return now
+}
+
+func (r *deviceReads) end(began shard.Instant) {
+	now := clock.Now()
+	r.progressAt.Store(int64(now))
+	r.waiting.Add(-1)
+	if now.Sub(began) >= deviceRead {
+		r.coldUntil.Store(int64(now.Add(coldFor)))
+	}
+}
 
 // quickFS reads from the page cache where it can. An ordinary read wakes the
 // runtime's monitor thread in a mostly idle process, at several times its own cost.
 type quickFS struct {
 	vfs.FS
-	coldUntil *atomic.Int64
+	reads *deviceReads
 }
 
 func (fs quickFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
@@ -28,7 +62,7 @@ func (fs quickFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return quickFile{file, fs.coldUntil}, nil
+	return quickFile{file, fs.reads}, nil
 }
 
 func (fs quickFS) Unwrap() vfs.FS { return fs.FS }
@@ -36,7 +70,7 @@ func (fs quickFS) Unwrap() vfs.FS { return fs.FS }
 // quickFile relies on Pebble, which never closes a file that is being read.
 type quickFile struct {
 	vfs.File
-	coldUntil *atomic.Int64
+	reads *deviceReads
 }
 
 func (f quickFile) ReadAt(p []byte, offset int64) (int, error) {
@@ -47,7 +81,7 @@ func (f quickFile) ReadAt(p []byte, offset int64) (int, error) {
 	if found == wasCached {
 		return len(p), nil
 	}
-	defer f.noteWait(clock.Now())
+	defer f.reads.end(f.reads.begin())
 	if found == notCached {
 		if device.Fetch(device.Stretch{Fd: f.Fd(), Offset: offset, Bytes: len(p)}); f.fromPageCache(p, offset) == wasCached {
 			return len(p), nil
@@ -70,12 +104,6 @@ func (f quickFile) fromPageCache(p []byte, offset int64) cachedRead {
 		return readCached(fd, p, offset)
 	}
 	return cannotTell
-}
-
-func (f quickFile) noteWait(began shard.Instant) {
-	if now := clock.Now(); now.Sub(began) >= deviceRead {
-		f.coldUntil.Store(int64(now.Add(coldFor)))
-	}
 }
 
 // readOrAsk reads from the page cache, or else has the kernel start to read from the device.
