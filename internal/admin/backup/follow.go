@@ -41,10 +41,10 @@ type Archiver struct {
 	// timeFrom is the shard whose nodes are asked for the time.
 	timeFrom shard.ID
 
-	bases        *semaphore.Weighted // Those that are being taken.
-	complaints   rate.Sometimes
-	ready        sync.Once
-	keptVersions sync.Once
+	bases                    *semaphore.Weighted // Those that are being taken.
+	complaints               rate.Sometimes
+	ready                    sync.Once
+	keptDrafts, keptVersions sync.Once
 }
 
 // Follow takes over the archive in a store, or starts one there. The caller must call Run.
@@ -107,7 +107,7 @@ func (a *Archiver) eachGroup(ctx context.Context, do func(*groupWriter, context.
 }
 
 // Run archives until ctx ends, and then stores the writes that were acknowledged until then. It waits
-// out any failure of the cluster or the store. It ends sooner only if its credentials are refused, it loses its claim, or the archive is of no use any more.
+// out any failure of the cluster or the store. It ends sooner only if the credentials in its environment are refused, it loses its claim, or the archive is of no use any more.
 func (a *Archiver) Run(ctx context.Context) error {
 	defer a.unlock()
 	tasks, running := errgroup.WithContext(ctx)

@@ -19,7 +19,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/admin/depot/depottest"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -207,19 +206,42 @@ func TestALaterRunNeverStoresTheBytesOfAnEarlierOne(t *testing.T) {
 }
 
 func TestAnArchiverWaitsOutARefusalOfItsKey(t *testing.T) {
-	c, server := oneShard(t), depottest.Start(t, depottest.Obeys)
-	bug := knownbug.Always(t, "refused-key-ends-the-archiver", "InvalidAccessKeyId")
-	a, err := c.Follow(t.Context(), server.ImpatientBucket(t, "p"), FollowOptions{})
-	must(t, err)
-	server.Handle(func(depottest.Request) depottest.Answer {
-		return depottest.Refusal(http.StatusForbidden, "InvalidAccessKeyId")
-	})
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	if err := a.Run(ctx); ctx.Err() == nil {
-		bug.Errorf("the archiver ended: %v", err)
+	for _, code := range []string{"InvalidAccessKeyId", "ExpiredToken"} {
+		t.Run(code, func(t *testing.T) {
+			c, server, file := oneShard(t), depottest.Start(t, depottest.Obeys), filepath.Join(t.TempDir(), "credentials")
+			writeKey := func(id string) {
+				must(t, os.WriteFile(file, []byte("[default]\naws_access_key_id = "+id+"\naws_secret_access_key = secret\n"), 0o600))
+			}
+			writeKey("old")
+			store, rows := server.BucketWithKeyIn(t, "p", file), table{}
+			_, stop := follow(t, c, store, FollowOptions{})
+			server.Handle(func(r depottest.Request) depottest.Answer {
+				if strings.Contains(r.Header.Get("Authorization"), "Credential=new/") {
+					return server.Do(r)
+				}
+				return depottest.Refusal(http.StatusForbidden, code)
+			})
+			writeRound(t, c, rows, 0)
+			must(t, os.WriteFile(file, nil, 0o600))
+			time.Sleep(segmentEvery + 3*time.Second) // Well past the bucket's patience.
+			writeKey("new")
+			must(t, stop())
+			awaitArchived(t, store, time.Time{}).mustEqual(t, rows)
+		})
 	}
-	server.Handle(server.Do)
-	_, err = c.Follow(t.Context(), server.Bucket(t, "p"), FollowOptions{})
+}
+
+// The right to list uploads is optional. An upkeep that failed without it would list the whole log again and again.
+func TestPruningSucceedsWithoutTheRightToListUploads(t *testing.T) {
+	c, server := oneShard(t), depottest.Start(t, depottest.Obeys)
+	a, err := c.Follow(t.Context(), server.Bucket(t, "p"), FollowOptions{})
 	must(t, err)
+	defer a.unlock()
+	server.Handle(func(r depottest.Request) depottest.Answer {
+		if r.URL.Query().Has("uploads") {
+			return depottest.Refusal(http.StatusForbidden, "AccessDenied")
+		}
+		return server.Do(r)
+	})
+	must(t, a.groups[0].prune(t.Context(), 2))
 }

@@ -16,6 +16,7 @@ import (
 func (w *groupWriter) keepUp(ctx context.Context) error {
 	const timesPerRetention = 100
 	period := max(pollEvery, min(maxUpkeepPause, w.retention/timesPerRetention))
+	afterFailure := complainEvery // It grows, since each round lists the whole log.
 	for pruned, wait := segmentNumber(0), time.Duration(0); clock.Sleep(ctx, wait) == nil; {
 		err := w.checkRoots(ctx)
 		if errors.Is(err, errUseless) {
@@ -29,10 +30,13 @@ func (w *groupWriter) keepUp(ctx context.Context) error {
 			}
 			w.dropVersions(ctx, oldest)
 		}
-		if wait = period; err != nil && ctx.Err() == nil {
-			w.complain(err)
-			wait = min(period, complainEvery)
+		if err == nil || ctx.Err() != nil {
+			wait, afterFailure = period, complainEvery
+			continue
 		}
+		w.complain(err)
+		wait = min(period, afterFailure)
+		afterFailure = 2 * wait
 	}
 	return nil
 }
@@ -40,10 +44,12 @@ func (w *groupWriter) keepUp(ctx context.Context) error {
 // prune deletes the files before a number, and what killed runs have left among them.
 func (w *groupWriter) prune(ctx context.Context, oldest segmentNumber) error {
 	store, old := w.archive.store, func(name string) bool { return 0 < numberOf(name) && numberOf(name) < oldest }
+	if err := store.DropDrafts(ctx, baseFolder(w.group), old); err != nil && ctx.Err() == nil { // The right to do so is optional.
+		w.keptDrafts.Do(func() { fmt.Fprintf(w.progress, "%v; while that lasts, the uploads of killed runs stay\n", err) })
+	}
 	return errors.Join(
 		depot.RemoveAll(ctx, store, baseFolder(w.group), old),
 		depot.RemoveAll(ctx, store, logFolder(w.group), old),
-		store.DropDrafts(ctx, baseFolder(w.group), old),
 	)
 }
 

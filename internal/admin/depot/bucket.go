@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
 // bucket is a Store under a prefix in S3-compatible storage.
 type bucket struct {
 	client       *minio.Core
+	accessKey    accessKey
 	name, prefix string
 	patience     time.Duration // With failures that may pass.
 	transport    *watchedTransport
@@ -45,9 +45,9 @@ func NewBucket(place string, o BucketOptions) (Store, error) {
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, errors.New("AWS_ENDPOINT_URL must be like https://HOST:PORT, with no path") // Its value may hold a password.
 	}
-	id, secret := o.Getenv("AWS_ACCESS_KEY_ID"), o.Getenv("AWS_SECRET_ACCESS_KEY")
-	if id == "" || secret == "" {
-		return nil, errors.New("an s3:// URL needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	key, err := findAccessKey(o.Getenv)
+	if err != nil {
+		return nil, err
 	}
 	plain, err := minio.DefaultTransport(endpoint.Scheme == "https")
 	if err != nil {
@@ -56,13 +56,13 @@ func NewBucket(place string, o BucketOptions) (Store, error) {
 	transport := &watchedTransport{RoundTripper: plain, limit: o.MaxStall}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Transport: transport, MaxRetries: quickTries,
-		Creds:  credentials.NewStaticV4(id, secret, o.Getenv("AWS_SESSION_TOKEN")),
+		Creds:  key.Credentials,
 		Secure: endpoint.Scheme == "https", Region: cmp.Or(o.Getenv("AWS_REGION"), o.Getenv("AWS_DEFAULT_REGION")),
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &bucket{client: client, name: name, prefix: prefix, patience: o.Patience, transport: transport}, nil
+	return &bucket{client: client, accessKey: key, name: name, prefix: prefix, patience: o.Patience, transport: transport}, nil
 }
 
 func (b *bucket) String() string { return "s3://" + path.Join(b.name, b.prefix) }

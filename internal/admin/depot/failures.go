@@ -14,7 +14,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-// ErrCredentials marks a refusal that will last as long as the process, which cannot get other credentials.
+// ErrCredentials marks a refusal that will last as long as the process, whose credentials are in its environment.
 var ErrCredentials = errors.New("start the command again with valid credentials")
 
 // quickTries are those of the S3 client for each request. They save a large upload from starting over.
@@ -25,6 +25,11 @@ var (
 	// A server that is starting may also give these.
 	strangerCodes = []string{"InvalidAccessKeyId", "InvalidToken", "SignatureDoesNotMatch"}
 )
+
+// refusesKey reports an answer which is about the access key, and not about its rights.
+func refusesKey(code string) bool {
+	return slices.Contains(expiredCodes, code) || slices.Contains(strangerCodes, code)
+}
 
 // persist repeats a call while its failure may pass, and gives the error the shape that a folder's has.
 func (b *bucket) persist(ctx context.Context, op, name string, call func() error) error {
@@ -42,7 +47,9 @@ func (b *bucket) persist(ctx context.Context, op, name string, call func() error
 		err = fs.ErrNotExist
 	case code == minio.PreconditionFailed:
 		err = fs.ErrExist
-	case slices.Contains(expiredCodes, code) || slices.Contains(strangerCodes, code):
+	case refusesKey(code) && b.accessKey.inFile:
+		err = fmt.Errorf("%w (%s); put a valid key in AWS_SHARED_CREDENTIALS_FILE", err, code)
+	case refusesKey(code):
 		err = fmt.Errorf("%w (%s); %w", err, code, ErrCredentials)
 	case ctx.Err() != nil && !errors.Is(err, ctx.Err()):
 		err = fmt.Errorf("%w, after: %w", ctx.Err(), err)
@@ -60,6 +67,7 @@ func (b *bucket) patienceWith(err error) time.Duration {
 	case status < http.StatusMultipleChoices, status >= http.StatusInternalServerError, // The first has no answer, or one that went wrong midway.
 		status == http.StatusRequestTimeout, status == http.StatusConflict, status == http.StatusTooManyRequests,
 		slices.Contains([]string{"RequestTimeout", "BadDigest", "IncompleteBody", "XAmzContentSHA256Mismatch", minio.NoSuchUpload}, answer.Code),
+		refusesKey(answer.Code) && b.accessKey.inFile && b.transport.accepted.Load(),
 		slices.Contains(strangerCodes, answer.Code) && b.transport.accepted.Load():
 		return b.patience
 	}

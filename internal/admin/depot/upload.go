@@ -125,7 +125,7 @@ func (b *bucket) probe(ctx context.Context) (fences bool, _ error) {
 // isForbidden reports a refusal such as that of a retention rule.
 func isForbidden(err error) bool {
 	answer, _ := errors.AsType[minio.ErrorResponse](err)
-	return (answer.StatusCode == http.StatusForbidden || answer.StatusCode == http.StatusConflict) && !errors.Is(err, ErrCredentials)
+	return (answer.StatusCode == http.StatusForbidden || answer.StatusCode == http.StatusConflict) && !refusesKey(answer.Code)
 }
 
 func isUnsupported(err error) bool {

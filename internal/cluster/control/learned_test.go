@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // learner is a client that keeps what it has learned, as a node does.
@@ -18,10 +19,10 @@ type learner struct {
 	saved atomic.Pointer[Learned]
 }
 
-func dialLearner(t *testing.T, learned Learned, given ...string) *learner {
+func dialLearner(t *testing.T, cluster shard.ClusterID, learned Learned, given ...string) *learner {
 	l := new(learner)
 	l.saved.Store(&learned)
-	l.Client = dial(t, Options{Endpoints: given, Logger: quiet, Learned: learned, OnLearned: func(now Learned) { l.saved.Store(&now) }})
+	l.Client = dial(t, Options{Endpoints: given, Cluster: cluster, Logger: quiet, Learned: learned, OnLearned: func(now Learned) { l.saved.Store(&now) }})
 	return l
 }
 
@@ -42,15 +43,16 @@ func TestAClientOutlivesTheOnlyMemberThatItWasGiven(t *testing.T) {
 	t.Parallel()
 	s := newTrio(t)
 	s.awaitWhole()
+	cluster := clusterOf(t, s.dial(0))
 	given := s.members[0].Listen
-	running, other := dialLearner(t, Learned{}, given), s.dial(1)
+	running, other := dialLearner(t, cluster, Learned{}, given), s.dial(1)
 	running.awaitAdded(t, s.members[1].Listen, s.members[2].Listen)
 	s.stop(0)
 	eventually(t, func() error { return other.write(t.Context(), clientv3.OpPut("k", "")) })
 	must(t, running.write(t.Context(), clientv3.OpPut("k", "")))
-	restarted := dialLearner(t, *running.saved.Load(), given)
+	restarted := dialLearner(t, cluster, *running.saved.Load(), given)
 	eventually(t, func() error { return restarted.write(t.Context(), clientv3.OpPut("k", "")) })
-	if told := dialLearner(t, *running.saved.Load(), devclustertest.FreeAddr(t)); len(told.pool.all()) != 1 {
+	if told := dialLearner(t, cluster, *running.saved.Load(), devclustertest.FreeAddr(t)); len(told.pool.all()) != 1 {
 		t.Errorf("a client that was given another address has %d endpoints", len(told.pool.all()))
 	}
 }
@@ -59,9 +61,10 @@ func TestAClientAddsNoMemberTwiceAndDropsThoseThatHaveLeft(t *testing.T) {
 	t.Parallel()
 	s := newTrio(t)
 	s.awaitWhole()
+	cluster := clusterOf(t, s.dial(0))
 	host, port, err := net.SplitHostPort(s.members[0].Listen)
 	must(t, err)
 	alias := net.JoinHostPort("::ffff:"+host, port)
 	left := Learned{Given: []string{alias}, Added: []string{devclustertest.FreeAddr(t), devclustertest.FreeAddr(t)}}
-	dialLearner(t, left, alias).awaitAdded(t, s.members[1].Listen, s.members[2].Listen)
+	dialLearner(t, cluster, left, alias).awaitAdded(t, s.members[1].Listen, s.members[2].Listen)
 }

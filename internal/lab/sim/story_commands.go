@@ -35,7 +35,7 @@ var nodeCommands = map[string]func(*node){
 	"slow-reads":        func(n *node) { n.disk.slowReads = true },
 	"give-up":           func(n *node) { n.process.input(func() { n.process.core.GiveUp(0) }) },
 	"fill-disk":         func(n *node) { n.setSpace(wire.Full) },
-	"hang-reads": func(n *node) { n.setDisk(wire.DiskStatus{Unread: time.Hour}) },
+	"hang-reads":        func(n *node) { n.setDisk(wire.DiskStatus{Unread: time.Hour}) },
 	"exhaust-disk":      func(n *node) { n.setSpace(wire.Exhausted) },
 	"squeeze-disk": func(n *node) {
 		n.setDisk(wire.DiskStatus{Space: wire.Exhausted, Bytes: 128 << 20, Free: 4 << 20, Spare: 1 << 20})

@@ -79,16 +79,25 @@ func (s *Server) Bucket(t testing.TB, prefix string) depot.Store {
 
 // ImpatientBucket is Bucket with a client that repeats a failed call for only a second.
 func (s *Server) ImpatientBucket(t testing.TB, prefix string) depot.Store {
-	return newBucket(t, s.url, prefix, time.Second)
+	return newBucket(t, s.url, prefix, time.Second, keyInVariables())
+}
+
+// BucketWithKeyIn is ImpatientBucket with the access key in a file.
+func (s *Server) BucketWithKeyIn(t testing.TB, prefix, file string) depot.Store {
+	return newBucket(t, s.url, prefix, time.Second, map[string]string{"AWS_SHARED_CREDENTIALS_FILE": file})
+}
+
+func keyInVariables() map[string]string {
+	return map[string]string{"AWS_ACCESS_KEY_ID": "tester", "AWS_SECRET_ACCESS_KEY": "secret"}
 }
 
 // BucketAt is Bucket for any server.
 func BucketAt(t testing.TB, url, prefix string) depot.Store {
-	return newBucket(t, url, prefix, time.Minute)
+	return newBucket(t, url, prefix, time.Minute, keyInVariables())
 }
 
-func newBucket(t testing.TB, url, prefix string, patience time.Duration) depot.Store {
-	env := map[string]string{"AWS_ENDPOINT_URL": url, "AWS_ACCESS_KEY_ID": "tester", "AWS_SECRET_ACCESS_KEY": "secret", "AWS_REGION": "us-east-1"}
+func newBucket(t testing.TB, url, prefix string, patience time.Duration, env map[string]string) depot.Store {
+	env["AWS_ENDPOINT_URL"], env["AWS_REGION"] = url, "us-east-1"
 	store, err := depot.NewBucket("bucket/"+prefix, depot.BucketOptions{
 		Getenv: func(name string) string { return env[name] }, MaxStall: 2 * time.Second, Patience: patience,
 	})
