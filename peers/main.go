@@ -27,6 +27,7 @@ const (
 	caseSlice       = "slice"
 	casePeak        = "peak"
 	caseWrites      = "writes"
+	caseDeepWrites  = "deep-writes"
 	caseOneWriter   = "one-writer"
 	caseReads       = "reads"
 	caseCosts       = "costs"
@@ -34,7 +35,7 @@ const (
 	caseGap         = "gap"
 )
 
-var allCases = []string{caseSlice, casePeak, caseWrites, caseOneWriter, caseReads, caseCosts, caseCollections, caseGap}
+var allCases = []string{caseSlice, casePeak, caseWrites, caseDeepWrites, caseOneWriter, caseReads, caseCosts, caseCollections, caseGap}
 
 const (
 	// clientHold is how long Cascade's client holds a busy connection's reads.
@@ -57,6 +58,7 @@ type options struct {
 	Scale         float64       `json:"scale"`
 	Followers     int           `json:"followers"`
 	Clients       int           `json:"clients"`
+	Writers       int           `json:"writers,omitzero"`
 	Coalesce      time.Duration `json:"coalesce_ns"`
 	ServerCPUs    cpuSet        `json:"server_cpus"`
 	GeneratorCPUs cpuSet        `json:"generator_cpus"`
@@ -95,6 +97,7 @@ func parse(args []string, usage io.Writer) (options, error) {
 	f.Float64Var(&o.Scale, "scale", 1, "the multiple of the slice's load, and where peak starts its search")
 	f.IntVar(&o.Followers, "followers", bench.SliceNodes-syncCopies, "followers in slice and peak; reads fall in proportion")
 	f.IntVar(&o.Clients, "clients", 0, "in slice and peak, a crowd of this many independent clients makes all writes and a fifth of the reads")
+	f.IntVar(&o.Writers, "writers", 0, "the writes in flight (default: 256 for writes, 4096 for deep-writes)")
 	f.DurationVar(&o.Coalesce, "coalesce", clientHold, "the least time that a peer's busy connection gathers requests in slice and peak")
 	f.Var(&o.ServerCPUs, "cpus", "the servers' cores, such as 0-15 (default: the first half, 16 at most)")
 	f.Var(&o.GeneratorCPUs, "generator-cpus", "the generator's cores (default: all others)")
@@ -102,7 +105,7 @@ func parse(args []string, usage io.Writer) (options, error) {
 	f.StringVar(&o.dir, "dir", os.TempDir(), "where to make the temporary folder; it should be on a real disk")
 	f.StringVar(&o.binary, "cascade", "", "a cascade binary to use instead of building one")
 	f.TextVar(o.readings, "readings", o.readings, "in costs and collections, a regular expression for the rows to measure, such as thin/go/")
-	f.BoolVar(&o.Secure, "secure", false, "in costs, use TLS")
+	f.BoolVar(&o.Secure, "secure", false, "in costs and the cases of writers, use TLS for Cascade and Valkey")
 	f.Func("rival", "in costs, a further cascade binary that takes turns with the first; may be repeated", func(path string) (err error) {
 		path, err = filepath.Abs(path)
 		o.rivals = append(o.rivals, path)
@@ -142,6 +145,8 @@ func (o *options) check() error {
 		return fmt.Errorf("--followers must be from 1 to %d", bench.SliceNodes-syncCopies)
 	case o.Clients < 0 || o.Clients > maxClients:
 		return fmt.Errorf("--clients must be from 0 to %d", maxClients)
+	case o.Writers < 0 || o.Writers > maxWriters:
+		return fmt.Errorf("--writers must be from 1 to %d", maxWriters)
 	case len(o.rivals) > maxRivals:
 		return fmt.Errorf("--rival may be given %d times at most", maxRivals)
 	case o.basePort < 1024 || o.basePort+portsUsed > 65536:

@@ -95,7 +95,7 @@ var headlines = []headline{
 	{caseSlice, lagP99, false}, {caseSlice, lagP50, false}, {caseSlice, serverCores, false},
 	{caseSlice, generatorCores, false}, {caseSlice, nodeMB, false}, {caseSlice, readP99, false},
 	{caseSlice, writeP99, false}, {caseSlice, heldRuns, true}, {casePeak, peakSlices, true},
-	{caseWrites, writesPerSecond, true}, {caseWrites, writeP99, false}, {caseOneWriter, writeP50, false},
+	{caseWrites, writesPerSecond, true}, {caseWrites, writeP99, false}, {caseDeepWrites, writesPerSecond, true}, {caseOneWriter, writeP50, false},
 	{caseReads, readsPerSecond, true}, {caseGap, killGap, false}, {caseGap, pauseGap, false},
 }
 

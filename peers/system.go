@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"iter"
@@ -84,6 +85,8 @@ type site struct {
 	dir      string
 	cpus     cpuSet
 	basePort int
+
+	valkeyTLS *tls.Config // Nil unless it is secure.
 
 	processes []*devcluster.Process
 	closers   []func()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"net"
 	"os"
 	"path/filepath"
 	"time"
@@ -54,6 +55,11 @@ func valkeyParent(i int) int {
 }
 
 func startValkey(ctx context.Context, s *site) (cluster, error) {
+	if s.secure {
+		if err := s.makeValkeyCredentials(); err != nil {
+			return nil, err
+		}
+	}
 	for i := range syncCopies + s.followers {
 		if err := spawnValkey(ctx, s, i); err != nil {
 			return nil, err
@@ -106,6 +112,9 @@ func spawnValkey(ctx context.Context, s *site, i int) error {
 	if i < syncCopies {
 		args = append(args, "--appendonly", "yes", "--appendfsync", "always")
 	}
+	if s.secure {
+		args = append(args, s.valkeyTLSFlags(s.writePort(i))...)
+	}
 	if i == 0 {
 		args = append(args, "--hz", "500") // An idle server notices WAITAOF's timeout only on this tick.
 	} else {
@@ -117,7 +126,7 @@ func spawnValkey(ctx context.Context, s *site, i int) error {
 		if err := awaitValkey(ctx, s, parent, ready); err != nil {
 			return err
 		}
-		args = append(args, "--replicaof", loopback, s.port(parent))
+		args = append(args, "--replicaof", loopback, s.writePort(parent))
 	}
 	return s.spawn(name, args...)
 }
@@ -150,7 +159,7 @@ func (c *valkeyCluster) writeOn(s *site, lanes int) error {
 	turn := make(chan pacer, 1)
 	turn <- pacer{gap: s.coalesce}
 	for range lanes {
-		conn, err := dialRESP(s.addr(0))
+		conn, err := dialSecureRESP(net.JoinHostPort(loopback, s.writePort(0)), s.valkeyTLS)
 		if err != nil {
 			return err
 		}

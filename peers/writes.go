@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -11,62 +13,112 @@ import (
 
 const (
 	manyWriters       = 256
+	deepWriters       = 4096
+	maxWriters        = 4 * deepWriters
 	writesDuration    = 2 * time.Second
 	oneWriterDuration = time.Second
 )
 
 // measureWrites runs the closed loops of writers on three nodes.
 func (l *lab) measureWrites(ctx context.Context) {
-	if !l.wants(caseWrites) && !l.wants(caseOneWriter) {
+	if !l.wants(caseWrites) && !l.wants(caseDeepWrites) && !l.wants(caseOneWriter) {
 		return
 	}
 	oneShard, manyShards := entrant{cascadeName, "1 shard"}, entrant{cascadeName, fmt.Sprint(bench.SliceShards, " shards")}
 	shards := map[entrant]int{oneShard: 1, manyShards: bench.SliceShards}
 	for _, e := range l.chosen(oneShard, manyShards, entrant{System: valkeyName}, entrant{System: natsName}, entrant{System: etcdName}) {
-		l.with(ctx, e, shape{shards: shards[e]}, func(s *site, c cluster) error {
+		l.with(ctx, e, shape{shards: shards[e], secure: l.Secure}, func(s *site, c cluster) error {
 			// Valkey's new secondaries take up to a second to get their first write.
 			starting, cancel := context.WithTimeout(ctx, catchUpTimeout)
 			defer cancel()
 			if err := catchUp(starting, s, c); err != nil {
 				return err
 			}
-			repeat := func(name string, writers int, length time.Duration) {
+			repeat := func(name string, write func(*writer), writers int, length time.Duration) {
 				for run := 1; run <= l.Runs && l.wants(name) && ctx.Err() == nil; run++ {
-					r := l.writeInLoops(ctx, s, c, run, writers, l.duration(length))
+					r := l.writeInLoops(ctx, s, c, run, write, writers, l.duration(length))
 					if r.Case, r.entrant = name, e; ctx.Err() == nil {
 						l.record(r)
 					}
 				}
 			}
-			repeat(caseOneWriter, 1, oneWriterDuration) // First, while the cluster is idle.
-			repeat(caseWrites, manyWriters, writesDuration)
+			repeat(caseOneWriter, (*writer).waitForEach, 1, oneWriterDuration) // First, while the cluster is idle.
+			repeat(caseWrites, (*writer).waitForEach, cmp.Or(l.Writers, manyWriters), writesDuration)
+			repeat(caseDeepWrites, (*writer).chain, cmp.Or(l.Writers, deepWriters), writesDuration)
 			return nil
 		})
 	}
 }
 
-func (l *lab) writeInLoops(ctx context.Context, s *site, c cluster, run, writers int, length time.Duration) result {
+// writer keeps one write in flight until its period ends.
+type writer struct {
+	*ledger
+	period
+	ctx     context.Context
+	cluster cluster
+	keys    *keyspace
+	rng     *rand.Rand
+	tally   *tally
+}
+
+func (w *writer) goesOn(now time.Duration) bool { return now < w.to && w.ctx.Err() == nil }
+
+func (w *writer) count(start time.Duration, err error) {
+	if w.holds(start) {
+		w.tally.begin()
+		w.tally.end(w.now()-start, err)
+	}
+}
+
+// waitForEach writes as a goroutine that blocks does.
+func (w *writer) waitForEach() {
+	for start := w.now(); w.goesOn(start); start = w.now() {
+		err := await(w.ctx, func(done func(error)) {
+			w.put(w.cluster, w.keys.draw(w.rng), func(_ bench.Digest, err error) { done(err) })
+		})
+		w.count(start, err)
+		if err != nil {
+			_ = bench.Sleep(w.ctx, retryGap) // A refusal can be instant.
+		}
+	}
+}
+
+// chain sends each write from the callback of the last. Thousands of goroutines would make the generator the limit.
+func (w *writer) chain() {
+	err := await(w.ctx, func(done func(error)) {
+		var start time.Duration
+		var answered func(bench.Digest, error)
+		next := func() {
+			if start = w.now(); w.goesOn(start) {
+				w.put(w.cluster, w.keys.draw(w.rng), answered)
+			} else {
+				done(nil)
+			}
+		}
+		answered = func(_ bench.Digest, err error) {
+			w.count(start, err)
+			if err != nil {
+				time.AfterFunc(retryGap, next)
+			} else {
+				next()
+			}
+		}
+		next()
+	})
+	if err != nil {
+		w.count(w.from, err) // The last write was never answered.
+	}
+}
+
+func (l *lab) writeInLoops(ctx context.Context, s *site, c cluster, run int, write func(*writer), writers int, length time.Duration) result {
 	g, w := newLedger(), period{warmUp / 2, warmUp/2 + length}
 	writing, cancel := context.WithTimeout(ctx, w.to+drainTimeout)
 	defer cancel()
-	tallies := make([]tally, writers)
+	tallies := make([]tally, min(writers, manyWriters))
 	var loops sync.WaitGroup
-	for i := range tallies {
-		loops.Go(func() {
-			rng := l.newRand(run, i)
-			for start := g.now(); start < w.to && writing.Err() == nil; start = g.now() {
-				err := await(writing, func(done func(error)) {
-					g.put(c, l.keys.draw(rng), func(_ bench.Digest, err error) { done(err) })
-				})
-				if w.holds(start) {
-					tallies[i].begin()
-					tallies[i].end(g.now()-start, err)
-				}
-				if err != nil {
-					_ = bench.Sleep(writing, retryGap) // A refusal can be instant.
-				}
-			}
-		})
+	for i := range writers {
+		own := &writer{ledger: g, period: w, ctx: writing, cluster: c, keys: l.keys, rng: l.newRand(run, i), tally: &tallies[i%len(tallies)]}
+		loops.Go(func() { write(own) })
 	}
 	servers, generator := w.watch(ctx, g, s.pids()...)
 	loops.Wait()
