@@ -126,8 +126,8 @@ type Write struct {
 	// Repeat says that an earlier attempt may still be on its way. The primary
 	// then logs a failure, or a write that changes nothing, so that the earlier attempt cannot succeed later.
 	Repeat bool
-	// Urgent says that more writes wait for this one's answer, so a busy primary
-	// does not hold it back to share a batch.
+	// Urgent says that its caller's next writes wait for this one's answer, so a busy primary
+	// does not hold it back for company.
 	Urgent bool
 	// StartBy, if not zero, is the request's deadline on the primary's clock, with the time that that has lost (W4). It is not sent.
 	StartBy Instant

@@ -8,6 +8,8 @@ import (
 const (
 	// Until fewWrites wait for the disk, later ones leave at once. That starts the secondaries' syncs sooner, for a few more frames.
 	fewWrites = 4
+	// sharingWrites in a batch leave little of its cost to each, so it does not wait for company.
+	sharingWrites = 24
 	// fullBatchBytes is a batch that gains nothing by waiting longer.
 	fullBatchBytes = 256 << 10
 )
@@ -16,10 +18,11 @@ const (
 // them together. The batch then shares everything that follows: the frames to the
 // secondaries, three fsyncs, and every edge of the tree.
 //
-// Entries wait for two reasons. Batches keep the tempo's gap. And
-// they wait while this node syncs several earlier writes, since they could hardly commit sooner.
+// Entries wait for three reasons. Batches keep the tempo's gap. A small batch waits for company, for as long
+// as more can be expected. And they wait while this node syncs several earlier writes, since they could hardly commit sooner.
 type gathering struct {
 	dueAt  shard.Instant
+	urgent bool // A write of the batch is.
 	bytes  int
 	writes int
 	sets   []*Set // Those whose entries wait.
@@ -40,17 +43,20 @@ func (g *gathering) due(now shard.Instant) bool {
 	return now >= g.dueAt && (g.unsynced < fewWrites || now >= g.syncingUntil) || g.bytes >= fullBatchBytes
 }
 
-// arrive notes a write that was logged.
-func (g *gathering) arrive(now shard.Instant, bytes int, overlaps, urgent bool) {
+// arrive notes a write that was logged while so many others were open.
+func (g *gathering) arrive(now shard.Instant, bytes, others int, urgent bool) {
 	g.writes++
-	g.sample.writes++
-	if g.dueAt = now; overlaps {
-		g.dueAt = max(now, g.sentAt.Add(g.gap))
-	}
-	if urgent {
-		bytes = fullBatchBytes
-	}
 	g.bytes += bytes
+	g.urgent = g.urgent || urgent
+	g.arrived(others + 1)
+	switch {
+	case others == 0 || g.urgent:
+		g.dueAt = now
+	case g.writes < sharingWrites && g.expectsMoreThan(others+1):
+		g.dueAt = g.sentAt.Add(max(g.gap, companyGap))
+	default:
+		g.dueAt = g.sentAt.Add(g.gap)
+	}
 }
 
 // holds reports that a primary's new entries must wait, and remembers them if so.
@@ -98,7 +104,8 @@ func (g *gathering) synced(mark replica.Mark) {
 // A wait for the disk needs no timer: the end of the sync is a step.
 func (g *gathering) finish(now shard.Instant) shard.Instant {
 	if g.sent {
-		g.sent, g.bytes, g.sentAt = false, 0, now
+		g.sent, g.urgent = false, false
+		g.bytes, g.sentAt = 0, now
 	}
 	if len(g.sets) == 0 || g.dueAt <= now {
 		return 0

@@ -9,9 +9,11 @@ import (
 
 // tempo is how far apart a primary keeps its batches. Each round works it out from the last.
 type tempo struct {
-	gap    time.Duration
-	busy   bool
-	sample tempoSample
+	gap  time.Duration
+	busy bool
+	// callers is the most writes that were open at once in the last round, or zero if too few came to share batches.
+	callers int
+	sample  tempoSample
 }
 
 type tempoSample struct {
@@ -19,6 +21,7 @@ type tempoSample struct {
 	farthest        time.Duration // The longest round trip to a far secondary.
 	nearest         time.Duration // The shortest to one in this region, or zero.
 	writes, commits int
+	mostOpen        int           // Of those writes, at one time.
 	commitTime      time.Duration // Of them all.
 }
 
@@ -30,6 +33,17 @@ func (t *tempo) observe(o *other) {
 		s.nearest = trip
 	}
 }
+
+// arrived takes a write, and how many are open with it.
+func (t *tempo) arrived(open int) {
+	t.sample.writes++
+	t.sample.mostOpen = max(t.sample.mostOpen, open)
+}
+
+// expectsMoreThan reports that a wait is likely to bring more writes than those that are open. Callers who each wait
+// for an answer all have a write open again soon, and nobody else can come then. Independent callers seldom
+// reach their own peak. So only those are kept waiting. journal/batches.md has the measurements.
+func (t *tempo) expectsMoreThan(open int) bool { return open < t.callers }
 
 func (t *tempo) committed(took time.Duration) {
 	t.sample.commits++
@@ -52,5 +66,11 @@ func (t *tempo) retime(now shard.Instant, delays map[shard.NodeID]*delay) {
 	if s.commits > 0 {
 		t.gap = min(t.gap, s.commitTime/time.Duration(2*s.commits))
 	}
-	t.busy, t.sample = time.Duration(s.writes)*busyWriteGap >= now.Sub(s.since), tempoSample{since: now}
+	writeGap := now.Sub(s.since) / time.Duration(max(s.writes, 1))
+	t.busy = s.writes > 0 && writeGap <= busyWriteGap
+	t.callers = 0
+	if writeGap <= companyGap/2 {
+		t.callers = s.mostOpen
+	}
+	t.sample = tempoSample{since: now}
 }

@@ -36,6 +36,8 @@ func (t *Term) await(answer waiter) {
 	t.waiters = append(t.waiters, answer)
 	if answer.bytes == 0 {
 		t.checked.position = 0 // It may be settled already.
+	} else {
+		t.node.pending++
 	}
 	t.bytes += answer.bytes
 	t.node.pendingBytes += answer.bytes
@@ -64,6 +66,9 @@ func (t *Term) release(answered func(*waiter) bool) {
 	kept := 0
 	for i := range t.waiters {
 		if w := &t.waiters[i]; answered(w) {
+			if w.bytes > 0 {
+				t.node.pending--
+			}
 			t.bytes -= w.bytes
 			t.node.pendingBytes -= w.bytes
 			continue

@@ -19,7 +19,8 @@ type Node struct {
 	deletions command.Deletions
 	postmarks command.Postmarks
 
-	pendingBytes int     // Of the entries whose writes wait for an answer.
+	pending      int     // The writes that were logged, and wait for an answer.
+	pendingBytes int     // Of their entries.
 	heldBytes    int     // Of the writes that are held.
 	holding      []*Term // Those that hold writes.
 	workDone     bool    // A worker has finished since the held writes were last reviewed.
@@ -42,8 +43,8 @@ func (n *Node) Tick() {
 	n.ReviewHeld()
 }
 
-// Pending reports that some write that was logged has yet to be answered.
-func (n *Node) Pending() bool { return n.pendingBytes > 0 }
+// Pending returns how many writes were logged and have yet to be answered.
+func (n *Node) Pending() int { return n.pending }
 
 // ReviewHeld goes on with the held writes. It follows each answer with the time of day.
 func (n *Node) ReviewHeld() {
