@@ -34,28 +34,59 @@ func adopt(nc net.Conn, pace poll.Pace) net.Conn {
 
 // Park is poll.Socket.Park for any connection. It reports false for one that has not been adopted,
 // or whose layers may hold input. The caller then waits in a read.
-func Park(nc net.Conn, resume func()) bool {
+func Park(nc net.Conn, resume func()) bool { return Notify(nc, func() { poll.Go(resume) }) }
+
+// Notify is to poll.Socket.Notify what Park is to its Park.
+func Notify(nc net.Conn, ready func()) bool {
 	switch c := nc.(type) {
 	case *poll.Socket:
-		return c.Park(resume)
+		return c.Notify(ready)
 	case *faultyConn:
-		return Park(c.Conn, resume)
+		return Notify(c.Conn, ready)
 	case *guest:
-		return len(c.first) == 0 && Park(c.Conn, resume)
+		return len(c.first) == 0 && Notify(c.Conn, ready)
 	case batching:
-		return c.records.park(resume)
+		return c.records.notify(ready)
 	case *secureConn:
-		return c.records.park(resume)
+		return c.records.notify(ready)
 	}
 	return false
 }
 
-func (r *records) park(resume func()) bool {
+func (r *records) notify(ready func()) bool {
 	if !r.dry {
 		return false
 	}
 	r.buffers.setAside()
-	return Park(r.Conn, resume)
+	return Notify(r.Conn, ready)
+}
+
+// ReadNow reads from a connection that Notify has found ready. It returns no bytes and no error where Read would
+// wait, as for the rest of a TLS record. On a connection that has not been adopted it is Read.
+func ReadNow(nc net.Conn, p []byte) (int, error) {
+	switch c := nc.(type) {
+	case *poll.Socket:
+		return c.ReadNow(p)
+	case *guest:
+		if len(c.first) == 0 {
+			return ReadNow(c.Conn, p)
+		}
+	case batching:
+		return c.records.readNow(c, p)
+	case *secureConn:
+		return c.records.readNow(c, p)
+	}
+	return nc.Read(p)
+}
+
+func (r *records) readNow(opened net.Conn, p []byte) (int, error) {
+	r.impatient = r.polled != nil
+	n, err := opened.Read(p)
+	r.impatient = false
+	if errors.Is(err, errNothingYet) {
+		return n, nil
+	}
+	return n, err
 }
 
 // Unpark is poll.Socket.Unpark for any connection.

@@ -37,7 +37,7 @@ func recordsPair(t *testing.T) (server net.Conn, secure *tls.Conn) {
 	server = Adopt(server)
 	t.Cleanup(func() { _ = server.Close() })
 
-	secure = tls.Client(client, credentials.DialTLS(auth.Node))
+	secure = tls.Client(&withholding{Conn: client}, credentials.DialTLS(auth.Node))
 	go secure.Write([]byte{0}) //nolint:errcheck // If it fails, so does the read.
 	_, err = server.Read(make([]byte, 1))
 	noError(t, err)
@@ -70,5 +70,52 @@ func TestAnEndOfTLSThatIsReadLateIsAsOldAsItsBytes(t *testing.T) {
 	}
 	if caller := CallerOf(server); !caller.Gone || caller.Unheard < caller.Silent {
 		t.Errorf("got %+v", caller)
+	}
+}
+
+// withholding keeps back the last byte of what it is given.
+type withholding struct {
+	net.Conn
+	on   bool
+	last []byte
+}
+
+func (w *withholding) Write(p []byte) (int, error) {
+	if !w.on {
+		return w.Conn.Write(p)
+	}
+	w.last = []byte{p[len(p)-1]}
+	_, err := w.Conn.Write(p[:len(p)-1])
+	return len(p), err
+}
+
+func TestReadNowDoesNotWaitForTheRestOfARecord(t *testing.T) {
+	server, secure := recordsPair(t)
+	ready, buf := make(chan struct{}, 1), make([]byte, 64)
+	readWhenReady := func() string {
+		if Notify(server, func() { ready <- struct{}{} }) {
+			<-ready
+		}
+		n, err := ReadNow(server, buf)
+		noError(t, err)
+		return string(buf[:n])
+	}
+	raw := secure.NetConn().(*withholding)
+	raw.on = true
+	_, err := secure.Write([]byte("PING"))
+	noError(t, err)
+	for range 2 {
+		if n, err := ReadNow(server, buf); n != 0 || err != nil {
+			t.Fatalf("part of a record gave %d bytes and %v", n, err)
+		}
+	}
+	_, err = raw.Conn.Write(raw.last)
+	noError(t, err)
+	got := ""
+	for got == "" {
+		got = readWhenReady()
+	}
+	if got != "PING" {
+		t.Errorf("the whole record gave %q", got)
 	}
 }

@@ -80,7 +80,7 @@ func (r *records) open(session io.Reader, p []byte) (int, error) {
 	if errors.Is(stop, io.EOF) {
 		r.ended.Store(true)
 	}
-	r.atHandOnly, r.dry = false, err == nil && errors.Is(stop, errNothingYet)
+	r.atHandOnly, r.dry = false, errors.Is(stop, errNothingYet)
 	return n, err
 }
 

@@ -28,6 +28,8 @@ type socket struct {
 	borrowed bool
 	fd       uintptr
 
+	impatient bool // A read of an adopted socket gives errNothingYet where it would wait.
+
 	unusedBytes int // At the end of each buffer that it reads into.
 
 	oneWay bool // Nothing is sent back, so TCP's acknowledgements travel alone.
@@ -38,7 +40,14 @@ type socket struct {
 const delayAcksEvery = 16
 
 // errNothingYet is the one error after which tls.Conn can go on reading.
-var errNothingYet = os.ErrDeadlineExceeded
+var errNothingYet error = nothingYet{}
+
+// nothingYet is a timeout to tls.Conn, which a deadline's own error can be told from.
+type nothingYet struct{}
+
+func (nothingYet) Error() string   { return "no input yet" }
+func (nothingYet) Timeout() bool   { return true }
+func (nothingYet) Temporary() bool { return true }
 
 type transfer struct {
 	buf []byte
@@ -162,7 +171,10 @@ func (s *socket) readReady(fd uintptr) bool {
 		if s.reading.buf == nil {
 			release(buf)
 		}
-		return false
+		if s.impatient {
+			s.reading.err = errNothingYet
+		}
+		return s.impatient
 	case err != nil:
 		s.reading.err = os.NewSyscallError("read", err)
 	case n == 0:

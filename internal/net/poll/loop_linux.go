@@ -216,7 +216,9 @@ func (w *watcher) look() {
 		w.crowd.hear(int(n), now)
 		more = n == eventsAtOnce
 	}
-	pool.add(w.ready...)
+	for _, ready := range w.ready {
+		ready()
+	}
 	clear(w.ready)
 	w.ready = w.ready[:0]
 }

@@ -49,13 +49,16 @@ func (d *direction) wake() {
 
 // Park reports whether a read would wait. If so, the reader must leave the Socket alone: a worker calls
 // resume once there is input, or the connection ends or gets a read deadline. That call may block.
-func (s *Socket) Park(resume func()) bool {
+func (s *Socket) Park(resume func()) bool { return s.Notify(func() { Go(resume) }) }
+
+// Notify is Park with no worker. The loop itself calls ready, which must neither block nor use the Socket. It is for Turns.Add.
+func (s *Socket) Notify(ready func()) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed || s.ended || !s.in.deadline.IsZero() || s.in.ready && s.hasInput() {
 		return false
 	}
-	s.in.ready, s.resume = false, resume
+	s.in.ready, s.resume = false, ready
 	return true
 }
 
@@ -82,7 +85,7 @@ func (s *Socket) Unpark() {
 // unpark needs mu.
 func (s *Socket) unpark() {
 	if s.resume != nil {
-		Go(s.resume)
+		s.resume()
 		s.resume = nil
 	}
 }
@@ -138,17 +141,24 @@ func (s *Socket) await(d *direction) {
 	}
 }
 
-func (s *Socket) Read(p []byte) (n int, err error) {
+func (s *Socket) Read(p []byte) (int, error) { return s.read(p, true) }
+
+// ReadNow is Read, but returns no bytes and no error where that would wait.
+func (s *Socket) ReadNow(p []byte) (int, error) { return s.read(p, false) }
+
+func (s *Socket) read(p []byte, patient bool) (n int, err error) {
 	if len(p) == 0 {
 		return 0, nil
 	}
 	stopped := s.retry(&s.in, func(fd uintptr) bool {
 		n, err = ReadNow(fd, p)
-		return !errors.Is(err, syscall.EAGAIN)
+		return !patient || !errors.Is(err, syscall.EAGAIN)
 	})
 	switch {
 	case stopped != nil:
 		return 0, s.failure("read", stopped)
+	case errors.Is(err, syscall.EAGAIN):
+		return 0, nil
 	case err != nil:
 		return 0, s.failure("read", os.NewSyscallError("read", err))
 	case n == 0:

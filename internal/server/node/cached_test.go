@@ -33,22 +33,27 @@ func TestTheCacheAnswersOnlyWhatTheReadRuleAllows(t *testing.T) {
 		return func(n *node) { n.engine.sightings.publish(freshness.Sighting{Asked: asked, Sent: sent}) }
 	}
 	for name, c := range map[string]struct {
-		key     string
-		sent    wire.Sent
-		maxAge  time.Duration
-		prepare func(*node)
-		want    bool
+		key       string
+		sent      wire.Sent
+		maxAge    time.Duration
+		prepare   func(*node)
+		want      bool
+		meanwhile func(*node) // Between the lookup and the verdict.
 	}{
-		"a young proof":                  {"plain", counted, shard.MaxAge, nil, true},
-		"an old proof":                   {"plain", counted, time.Millisecond, nil, false},
-		"age 0":                          {"plain", counted, 0, nil, false},
-		"a pause that the client shows":  {"plain", paused, shard.MaxAge, nil, false},
-		"a sighting":                     {"plain", wire.Untold, shard.MaxAge, sighted(now, counted), true},
-		"a sighting from before":         {"plain", wire.Untold, shard.MaxAge, sighted(now-1, counted), false},
-		"a pause that a sighting shows":  {"plain", wire.Untold, shard.MaxAge, sighted(now, paused), false},
-		"a deadline, and no clock check": {"timed", counted, shard.MaxAge, nil, false},
-		"a collection":                   {"hash", counted, shard.MaxAge, nil, false},
-		"a possible restore":             {"plain", counted, shard.MaxAge, func(n *node) { n.reads.copyViews[0].openIn.Store(8) }, false},
+		"a young proof":                  {"plain", counted, shard.MaxAge, nil, true, nil},
+		"an old proof":                   {"plain", counted, time.Millisecond, nil, false, nil},
+		"age 0":                          {"plain", counted, 0, nil, false, nil},
+		"a pause that the client shows":  {"plain", paused, shard.MaxAge, nil, false, nil},
+		"a sighting":                     {"plain", wire.Untold, shard.MaxAge, sighted(now, counted), true, nil},
+		"a sighting from before":         {"plain", wire.Untold, shard.MaxAge, sighted(now-1, counted), false, nil},
+		"a pause that a sighting shows":  {"plain", wire.Untold, shard.MaxAge, sighted(now, paused), false, nil},
+		"a deadline, and no clock check": {"timed", counted, shard.MaxAge, nil, false, nil},
+		"a collection":                   {"hash", counted, shard.MaxAge, nil, false, nil},
+		"a possible restore":             {"plain", counted, shard.MaxAge, func(n *node) { n.reads.copyViews[0].openIn.Store(8) }, false, nil},
+		"a later standstill":             {"plain", counted, shard.MaxAge, func(n *node) { n.reads.copyViews[0].stoodAt.Store(2) }, false, nil},
+		"a sighting after the lookup":    {"plain", wire.Untold, shard.MaxAge, nil, true, sighted(now, counted)},
+		"a proof after the lookup":       {"plain", counted, 0, nil, false, func(n *node) { n.reads.Readable(0, 2, provenAt(now)) }},
+		"damage after the lookup":        {"plain", counted, shard.MaxAge, nil, false, func(n *node) { n.reads.Readable(0, 0, freshness.Date{}) }},
 	} {
 		n := new(node)
 		n.state = store
@@ -58,10 +63,18 @@ func TestTheCacheAnswersOnlyWhatTheReadRuleAllows(t *testing.T) {
 		if n.reads.Readable(0, 1, provenAt(now.Add(-time.Second))); c.prepare != nil {
 			c.prepare(n)
 		}
-		var hits state.Hits
-		n.reads.readCached([]shard.Key{{Key: []byte(c.key)}}, c.sent, c.maxAge, now, &hits, state.SparingBytes)
-		if hit := hits.Of[0]; hit.Found != c.want || hit.Found && (string(hit.Value) != "v" || hit.Position != 1) {
-			t.Errorf("with %s, the cache gave %+v", name, hit)
+		turn, probes := n.reads.NewTurn(), []state.Probe{{Row: shard.Row{Key: []byte(c.key)}}}
+		p := &probes[0]
+		turn.Begin(now)
+		turn.Warm(probes)
+		kept := turn.Find(p) && p.Type == shard.TypeString && turn.Keep(p)
+		if c.meanwhile != nil {
+			c.meanwhile(n)
+		}
+		turn.Judge(c.maxAge, c.sent)
+		served := kept && turn.Fresh(0) && turn.Unexpired(p.ExpiresAt)
+		if served != c.want || served && (string(p.Value) != "v" || p.Position != 1) {
+			t.Errorf("with %s, the cache gave %+v, served: %v", name, p.Row, served)
 		}
 	}
 }

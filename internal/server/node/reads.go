@@ -43,21 +43,25 @@ type reads struct {
 
 // copyView is what the protocol has published of one copy.
 type copyView struct {
-	held    atomic.Bool
-	applied atomic.Uint64
-	own     atomicDate                 // See date.
-	shared  atomic.Pointer[sharedDate] // Set while the copy rests.
-	wanted  atomic.Int64               // When a read last asked for an early proof.
-	openIn  atomic.Uint64              // The last shard.Generation in which no restore was found to hold the shard.
-	lockKey atomic.Pointer[[]byte]     // Its shard.RestoreLock, which takes a search.
-
+	proofView
+	wanted     atomic.Int64           // When a read last asked for an early proof.
+	lockKey    atomic.Pointer[[]byte] // Its shard.RestoreLock, which takes a search.
 	standstill atomic.Pointer[replica.Standstill]
-	stoodAt    atomic.Uint64 // The position of the last one. It may have let a read through, so no answer names a lower one.
 
 	changed bell
 	proved  bell // Rings only for a new proof, so that writes do not wake the reads that wait for one.
 	watches watches
 	errands errands
+}
+
+// proofView is the part of a copyView that every read needs, which fits one cache line.
+type proofView struct {
+	held    atomic.Bool
+	applied atomic.Uint64
+	own     atomicDate                 // See date.
+	shared  atomic.Pointer[sharedDate] // Set while the copy rests.
+	openIn  atomic.Uint64              // The last shard.Generation in which no restore was found to hold the shard.
+	stoodAt atomic.Uint64              // The position of the last standstill. It may have let a read through, so no answer names a lower one.
 }
 
 func (r *reads) init(n *node, shards int) {

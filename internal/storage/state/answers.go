@@ -18,11 +18,7 @@ func (v *View) answerKey(key, question []byte) (cacheKey, bool) {
 	return v.store.cacheKey(space, v.key), space <= v.newest
 }
 
-func (sh *shardState) answerSpace() cacheSpace {
-	sh.mu.RLock()
-	defer sh.mu.RUnlock()
-	return sh.pages.answers
-}
+func (sh *shardState) answerSpace() cacheSpace { return cacheSpace(sh.published.answers.Load()) }
 
 // Recall returns what Remember was given for the same version of a collection, or nil.
 func (v *View) Recall(head *shard.Row, question []byte) []byte {
@@ -37,12 +33,34 @@ func (v *View) Recall(head *shard.Row, question []byte) []byte {
 
 // Remember caches an answer that rests on nothing but one collection of the view.
 func (v *View) Remember(head *shard.Row, question, answer []byte) {
-	if k, ok := v.answerKey(head.Key, question); ok && v.err == nil && len(question)+len(answer) <= maxCachedAnswerBytes {
-		if cache := v.store.cache; !cache.mayHave(k) && cache.full(k) { // As in admitsPage.
-			cache.put(k, nil, nil, 0)
-			return
-		}
-		var version [binary.MaxVarintLen64]byte
-		v.store.cache.put(k, binary.AppendUvarint(version[:0], uint64(head.Version)), answer, spareRowBytes+len(answer)/16)
+	if k, ok := v.answerKey(head.Key, question); ok && v.err == nil {
+		v.store.remember(k, head.Version, answer)
 	}
+}
+
+func (s *Store) remember(k cacheKey, head shard.Position, answer []byte) {
+	if len(k.key)+len(answer) > maxCachedAnswerBytes {
+		return
+	}
+	if !s.cache.mayHave(k) && s.cache.full(k) { // As in admitsPage.
+		s.cache.put(k, nil, nil, 0)
+		return
+	}
+	var version [binary.MaxVarintLen64]byte
+	s.cache.put(k, binary.AppendUvarint(version[:0], uint64(head)), answer, spareRowBytes+len(answer)/16)
+}
+
+// PeekAnswer is Peek for the answer to a question about a collection, whose head Peek has just found.
+// The probe's Key is shard.AppendElementKey of the collection's key and the question. Both probes must then be Still.
+func (p *Probe) PeekAnswer(head *Probe) bool {
+	p.shardMark, p.Position, p.space = head.shardMark, head.Position, head.sh.answerSpace()
+	r := reader{rest: p.stored()}
+	p.Version, p.ExpiresAt = shard.Position(r.number()), head.ExpiresAt
+	p.Value = r.rest
+	return !r.failed && p.Version == head.Version
+}
+
+// Remember caches the answer that PeekAnswer has just missed. It must rest on nothing but that version of the head, which must have been Still since.
+func (s *Store) Remember(head, missed *Probe, answer []byte) {
+	s.remember(s.cacheKey(missed.space, missed.Key), head.Version, answer)
 }

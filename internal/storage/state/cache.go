@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/cascade-kv/cascade/internal/sys/seqlock"
 )
 
 // cacheSpace separates cached values that have the same key. A space is never
@@ -32,21 +36,23 @@ type bucket [8]uint64
 // mapped outside the Go heap: pages cost nothing until they are touched, and the
 // collector neither scans them nor lets garbage grow in proportion to them.
 type cache struct {
-	mapped  sync.RWMutex // Guards mapping for those who hold no stripe's lock.
-	mapping []byte
+	mapping []byte           // Readers take no lock, so it stays mapped for as long as the cache can be reached.
 	waiting func(begun bool) // See Options.Waiting.
 	stripes [cacheStripes]stripe
 }
 
 type stripe struct {
-	mu    sync.Mutex
-	index []bucket // Nil once closed.
-	ring  []byte
+	changes seqlock.Count // Of index, ring and head, for those who read without mu.
+	head    atomic.Uint64 // The next record's offset. It only rises, and wraps onto ring.
+	index   []bucket
+	ring    []byte
+
+	mu     sync.Mutex
+	closed bool
 	// untouched is the end of ring, whose huge pages nobody has asked for yet.
 	untouched []byte
 	small     []byte   // The index and the start of ring, until they get huge pages too.
-	head      uint64   // The next record's offset. It only rises, and wraps onto ring.
-	_         [64]byte // Keeps neighbours' locks off this cache line.
+	_         [64]byte // Keeps neighbours' counts off this cache line.
 }
 
 // cacheKey names a cached value.
@@ -64,6 +70,7 @@ func newCache(size int64, waiting func(begun bool)) (*cache, error) {
 		return nil, fmt.Errorf("reserve %d bytes for the row cache: %w", size, err)
 	}
 	c := &cache{mapping: mapping, waiting: waiting}
+	runtime.AddCleanup(c, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping)
 	buckets := each / bytesPerCacheSlot / len(bucket{})
 	for i := range c.stripes {
 		own, s := mapping[i*each:(i+1)*each], &c.stripes[i]
@@ -71,23 +78,22 @@ func newCache(size int64, waiting func(begun bool)) (*cache, error) {
 		s.ring = own[buckets*bucketBytes:]
 		s.untouched = adviseHugePages(s.ring)
 		s.small = own[:min(len(own), len(own)-len(s.untouched)+hugePageBytes)]
-		s.head = uint64(len(s.ring)) // Above an empty slot's offset, so that one is replaced first.
+		s.head.Store(uint64(len(s.ring))) // Above an empty slot's offset, so that one is replaced first.
 	}
 	return c, nil
 }
 
+// close gives the cache's memory back. Every lookup misses from then on.
 func (c *cache) close() error {
-	c.mapped.Lock()
-	defer c.mapped.Unlock()
 	for i := range c.stripes {
 		s := &c.stripes[i]
 		s.mu.Lock()
-		s.index, s.ring = nil, nil
+		s.closed = true
+		s.changes.Begin()
 		s.mu.Unlock()
 	}
-	mapping := c.mapping
-	c.mapping = nil
-	return unix.Munmap(mapping)
+	defer runtime.KeepAlive(c)
+	return unix.Madvise(c.mapping, unix.MADV_DONTNEED)
 }
 
 func (c *cache) stripe(hash uint64) (*stripe, uint64) {
@@ -114,7 +120,10 @@ func (s *stripe) slot(hash uint64) *uint64 {
 }
 
 // age returns how many bytes were written since slot's record began.
-func (s *stripe) age(slot uint64) uint64 { return (s.head - slot) & slotOffsetMask }
+func (s *stripe) age(slot uint64) uint64 { return (s.head.Load() - slot) & slotOffsetMask }
+
+// aging reports that a record of this age is about to be overwritten.
+func (s *stripe) aging(age uint64) bool { return age > uint64(len(s.ring))/4*3 }
 
 // record is a header, a key, and room for a value.
 type record []byte
@@ -138,7 +147,7 @@ func (s *stripe) record(slot, hash uint64, k cacheKey) record {
 	if slot>>slotOffsetBits != hash>>slotOffsetBits || s.age(slot) > uint64(len(s.ring)) {
 		return nil
 	}
-	r := record(s.ring[(s.head-s.age(slot))%uint64(len(s.ring)):])
+	r := record(s.ring[(s.head.Load()-s.age(slot))%uint64(len(s.ring)):])
 	if cacheSpace(binary.LittleEndian.Uint64(r)) != k.space || !bytes.Equal(r.key(), k.key) {
 		return nil
 	}
@@ -151,18 +160,18 @@ func (s *stripe) write(hash uint64, k cacheKey, head, body []byte, room int) uin
 	if size > min(maxCachedBytes, ring/8) {
 		return 0
 	}
-	if left := ring - s.head%ring; left < size {
-		s.head += left
+	at := s.head.Load()
+	if left := ring - at%ring; left < size {
+		at += left
 	}
-	r := record(s.ring[s.head%ring:])
+	r := record(s.ring[at%ring:])
 	binary.LittleEndian.PutUint64(r, uint64(k.space))
 	binary.LittleEndian.PutUint16(r[8:], uint16(len(k.key)))
 	binary.LittleEndian.PutUint16(r[12:], uint16(room))
 	copy(r.key(), k.key)
 	r.set(head, body)
-	slot := hash&^slotOffsetMask | s.head&slotOffsetMask
-	s.head += size
-	return slot
+	s.head.Store(at + size)
+	return hash&^slotOffsetMask | at&slotOffsetMask
 }
 
 // get copies k's value into the arena.
@@ -194,7 +203,7 @@ func (c *cache) appendValue(dst []byte, k cacheKey, maxBytes int) []byte {
 
 // find returns k's record and its slot, or nil. It needs mu.
 func (s *stripe) find(hash uint64, k cacheKey) (*uint64, record) {
-	if s.index != nil {
+	if !s.closed {
 		b := s.bucket(hash)
 		for i := range b {
 			if b[i]>>slotOffsetBits == hash>>slotOffsetBits {
@@ -207,8 +216,22 @@ func (s *stripe) find(hash uint64, k cacheKey) (*uint64, record) {
 
 // renew writes a record that is in use again, from a copy of its value, if it is about to be overwritten.
 func (s *stripe) renew(slot *uint64, hash uint64, k cacheKey, value []byte, r record) {
-	if s.age(*slot) > uint64(len(s.ring))/4*3 {
+	if s.aging(s.age(*slot)) {
+		s.changes.Begin()
 		*slot = s.write(hash, k, nil, value, cap(r.value()))
+		s.changes.End()
+	}
+}
+
+// tryRenew is renew for a reader who holds no lock, and does not wait for one.
+func (s *stripe) tryRenew(hash uint64, k cacheKey) {
+	if !s.mu.TryLock() {
+		return
+	}
+	defer s.mu.Unlock()
+	if slot, r := s.find(hash, k); r != nil {
+		var small [512]byte
+		s.renew(slot, hash, k, append(small[:0], r.value()...), r)
 	}
 }
 
@@ -219,9 +242,11 @@ func (c *cache) put(k cacheKey, head, body []byte, spare int) {
 	s, hash := c.stripe(k.hash)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.index == nil {
+	if s.closed {
 		return
 	}
+	s.changes.Begin()
+	defer s.changes.End()
 	slot, size := s.slot(hash), len(head)+len(body)
 	if r := s.record(*slot, hash, k); r != nil && size <= cap(r.value()) {
 		r.set(head, body)
@@ -234,9 +259,7 @@ func (c *cache) put(k cacheKey, head, body []byte, spare int) {
 // full reports that a new record for k would overwrite an older one.
 func (c *cache) full(k cacheKey) bool {
 	s, _ := c.stripe(k.hash)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.head > 2*uint64(len(s.ring))
+	return s.head.Load() > 2*uint64(len(s.ring))
 }
 
 // mayHave reports false only if k has no value.
@@ -244,7 +267,7 @@ func (c *cache) mayHave(k cacheKey) bool {
 	s, hash := c.stripe(k.hash)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.index != nil && *s.slot(hash)>>slotOffsetBits == hash>>slotOffsetBits
+	return !s.closed && *s.slot(hash)>>slotOffsetBits == hash>>slotOffsetBits
 }
 
 // remove drops k's value.
@@ -252,10 +275,12 @@ func (c *cache) remove(k cacheKey) {
 	s, hash := c.stripe(k.hash)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.index == nil {
+	if s.closed {
 		return
 	}
 	if slot := s.slot(hash); *slot>>slotOffsetBits == hash>>slotOffsetBits {
+		s.changes.Begin()
 		*slot = 0
+		s.changes.End()
 	}
 }

@@ -2,7 +2,6 @@ package state
 
 import (
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 // MaxHits is how many keys GetCached takes. It is about as many rows as a processor's first cache holds.
@@ -25,33 +24,24 @@ type Hits struct {
 }
 
 // GetCached looks up the keys whose Hit the caller has marked as Found, and takes that mark from those that need a Get.
-// The rows take at most maxBytes, and last until the next call. It does what WarmReads does for the keys that were marked.
+// The rows take at most maxBytes, and last until the next call.
 func (s *Store) GetCached(keys []shard.Key, hits *Hits, maxBytes int) {
-	var (
-		marked [MaxHits]shard.Key
-		of     [MaxHits]*Hit
-		chains [MaxHits]chain
-		n      int
-	)
-	for i := range keys {
-		if hits.Of[i].Found {
-			marked[n], of[n], n = keys[i], &hits.Of[i], n+1
+	var all [MaxHits]Probe
+	probes, values := all[:len(keys)], hits.values[:0]
+	for i, key := range keys {
+		probes[i].Shard, probes[i].Key = key.Shard, key.Key
+	}
+	s.Warm(probes)
+	for i := range probes {
+		p, hit, start := &probes[i], &hits.Of[i], len(values)
+		if hit.Found = hit.Found && p.Peek() && len(p.Value) <= min(maxHitBytes, maxBytes-start); hit.Found {
+			values = append(values, p.Value...)
+			if hit.Position, hit.Row = p.Position, p.Row; p.Exists() {
+				hit.Value = values[start:len(values):len(values)]
+			}
+			hit.Key, hit.Found = nil, p.Still()
 		}
 	}
-	s.warmCache(marked[:n], chains[:n])
-	values, missed := hits.values[:0], 0
-	for i, hit := range of[:n] {
-		sh, start := chains[i].sh, len(values)
-		sh.mu.RLock()
-		if hit.Position = sh.point.Position; !sh.erasing {
-			values = s.cache.appendValue(values, cacheKey{sh.rows, marked[i].Key, chains[i].hash}, min(maxHitBytes, maxBytes-start))
-		}
-		sh.mu.RUnlock()
-		if hit.Found = len(values) > start && fillRow(&hit.Row, values[start:]) == nil; !hit.Found {
-			missed++
-		}
-	}
-	if hits.values = values; missed > 1 && s.Cold(clock.Now()) {
-		s.askAhead(marked[:n])
-	}
+	hits.values = values
+	s.AskAhead(probes)
 }

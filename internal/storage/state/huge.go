@@ -19,7 +19,7 @@ func pastBoundary(b []byte, boundary int) int {
 // populateAhead fetches a stripe's next huge page in the background, if its head is near.
 // A virtual machine can take 5 ms to find one, which a read or a step would otherwise wait.
 func (c *cache) populateAhead(s *stripe) {
-	written, touched := s.head-uint64(len(s.ring)), uint64(len(s.ring)-len(s.untouched))
+	written, touched := s.head.Load()-uint64(len(s.ring)), uint64(len(s.ring)-len(s.untouched))
 	if len(s.untouched) == 0 || written+populateAheadBytes < touched {
 		return
 	}
@@ -30,13 +30,9 @@ func (c *cache) populateAhead(s *stripe) {
 		small, s.small = s.small, nil
 	}
 	go func() {
-		c.mapped.RLock()
-		defer c.mapped.RUnlock()
-		if c.mapping != nil {
-			c.waiting(true)
-			defer c.waiting(false)
-			populate(page)
-			collapse(small)
-		}
+		c.waiting(true)
+		populate(page)
+		collapse(small)
+		c.waiting(false) // This also keeps the cache, and so its mapping, until here.
 	}()
 }

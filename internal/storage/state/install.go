@@ -160,12 +160,12 @@ func (in *Install) ingest(excise *pebble.KeyRange) error {
 
 // replace forgets all that memory holds of a shard that the disk now has anew.
 func (s *Store) replace(sh *shardState, p progress) {
-	sh.mu.Lock()
-	defer sh.mu.Unlock()
+	sh.change()
+	defer sh.publish()
 	s.flusher.unflushed.Add(-sh.active.size())
 	sh.active, sh.pinned, sh.scouted, sh.expiryFloor = nil, nil, nil, expiryKey{}
 	sh.rows, sh.pages, sh.erasing, sh.view = s.newSpace(), s.newPageSpaces(), false, sh.view+1
-	sh.advance(p)
+	sh.progress = p
 	sh.durable.Store(uint64(p.point.Position))
 }
 

@@ -7,7 +7,7 @@ import (
 // Shards returns the shards that have had an entry applied, in order.
 func (s *Store) Shards() (ids []shard.ID) {
 	for _, sh := range s.allShards() {
-		if sh.position.Load() != 0 {
+		if sh.published.position.Load() != 0 {
 			ids = append(ids, sh.id)
 		}
 	}

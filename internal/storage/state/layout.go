@@ -125,6 +125,12 @@ func parseRow(key, stored []byte) (shard.Row, error) {
 // fillRow sets all of a row but its key.
 func fillRow(row *shard.Row, stored []byte) error {
 	r := reader{rest: stored}
+	r.row(row)
+	return r.err("row")
+}
+
+// row takes all that is left as a stored row.
+func (r *reader) row(row *shard.Row) {
 	row.Version, row.ExpiresAt = shard.Position(r.number()), shard.WallTime(r.number())
 	if row.Type = shard.TypeString; row.Version == 0 && row.ExpiresAt != 0 {
 		row.Type = shard.Type(row.ExpiresAt)
@@ -133,7 +139,6 @@ func fillRow(row *shard.Row, stored []byte) error {
 	if row.Value = nil; row.Version != 0 {
 		row.Value = r.rest
 	}
-	return r.err("row")
 }
 
 // storedProgress is a shard's progress, and the ingest that wrote it.

@@ -161,18 +161,14 @@ func (s *Store) warmCache(keys []shard.Key, chains []chain) {
 		prefetch.Object(&s.shards[key.Shard])
 		chains[i] = chain{hash: maphash.Bytes(s.seed, key.Key)}
 	}
-	s.cache.mapped.RLock()
-	defer s.cache.mapped.RUnlock()
-	mapped := s.cache.mapping != nil
 	for i, key := range keys {
 		c := &chains[i]
 		c.sh = s.shard(key.Shard)
-		if prefetch.Object(c.sh); mapped {
-			stripe, hash := s.cache.stripe(c.hash)
-			prefetch.Object(stripe.bucket(hash))
-		}
+		prefetch.Object(c.sh)
+		stripe, hash := s.cache.stripe(c.hash)
+		prefetch.Object(stripe.bucket(hash))
 	}
-	for i := 0; mapped && i < len(chains); i++ {
+	for i := range chains {
 		stripe, hash := s.cache.stripe(chains[i].hash)
 		stripe.warm(hash)
 	}
