@@ -27,6 +27,7 @@ func StartsGreeting(first []byte) bool { return len(first) > 0 && first[0] == ma
 type Gateway struct {
 	Cluster   shard.ClusterID
 	Region    shard.Region
+	Zone      shard.Zone
 	Machine   shard.MachineID
 	TimeOfDay func() shard.WallTime
 	Callers   *auth.Credentials // Checks their tokens. Nil lets everyone do everything.
@@ -42,7 +43,7 @@ func (g Gateway) Serve(nc net.Conn, first []byte, serve func(*Conn, Hello), ende
 	}
 	if err == nil {
 		err = writeGreeting(nc, Welcome{
-			Cluster: g.Cluster, Region: g.Region, Machine: g.Machine, Version: hello.Version, Level: shard.NewestLevel,
+			Cluster: g.Cluster, Region: g.Region, Zone: g.Zone, Machine: g.Machine, Version: hello.Version, Level: shard.NewestLevel,
 			Clock: clock.Now(), Wall: g.TimeOfDay(),
 		})
 	} else if refused, ok := asRefusal(err); ok {

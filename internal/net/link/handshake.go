@@ -78,6 +78,7 @@ type Welcome struct {
 	Cluster shard.ClusterID `json:"cluster"`
 	Node    shard.NodeID    `json:"node"`
 	Region  shard.Region    `json:"region"`
+	Zone    shard.Zone      `json:"zone,omitempty"`    // A gateway's. The layout has the nodes'.
 	Version wire.Version    `json:"version"`           // Of all frames on this connection.
 	Clock   shard.Instant   `json:"clock,omitempty"`   // The node's, for a client.
 	Wall    shard.WallTime  `json:"wall,omitempty"`    // The cluster's time of day, for a client.
