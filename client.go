@@ -31,6 +31,8 @@ type (
 	NodeID = shard.NodeID
 	// Region names a set of hosts with short links between them.
 	Region = shard.Region
+	// Zone names the hosts of a region that may fail together.
+	Zone = shard.Zone
 	// Node is where a node runs and listens.
 	Node = placement.Node
 )
@@ -42,8 +44,11 @@ const DefaultAddr = "127.0.0.1:7016"
 type Options struct {
 	// Region is where the client runs. The default is the dialled node's.
 	Region Region
+	// Zone is where the client runs within its region. It then prefers the
+	// followers or gateways of that zone. The default is none.
+	Zone Zone
 	// Prefer is the follower to read from whenever it is healthy and holds the
-	// shard. The default is one drawn at random from the region.
+	// shard. By default a client draws one, and a busy client takes them in turn.
 	Prefer NodeID
 	// Timeout bounds a call that has no deadline of its own. The default is 15
 	// seconds, which outlasts a failover.
@@ -80,7 +85,7 @@ func Dial(ctx context.Context, addr string, opts Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	router, err := route.Dial(ctx, route.Seeds(addr), route.Options{Region: opts.Region, Prefer: opts.Prefer, Credentials: credentials})
+	router, err := route.Dial(ctx, route.Seeds(addr), route.Options{Region: opts.Region, Zone: opts.Zone, Prefer: opts.Prefer, Credentials: credentials})
 	if err != nil {
 		return nil, err
 	}

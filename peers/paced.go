@@ -99,7 +99,7 @@ func (c *pacedConn) flush(ctx context.Context, least time.Duration) {
 			c.owedFrom = spacing.last
 		}
 		if least > 0 {
-			spacing.gap = max(least, c.trip.FrameGap())
+			spacing.gap = max(least, c.trip.FrameGap(1))
 		}
 		c.mu.Unlock()
 		if _, err := c.Conn.Write(batch); err != nil {

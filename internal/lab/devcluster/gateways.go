@@ -17,6 +17,7 @@ const maxSeeds = 3
 type Gateway struct {
 	*Process
 	Region shard.Region
+	Zone   shard.Zone
 	RESP   string
 	// HTTP and URL are empty if the cluster has no port to spare, as with one node in each region.
 	HTTP, URL string
@@ -26,6 +27,7 @@ type Gateway struct {
 type GatewayInfo struct {
 	ID     string       `json:"id"`
 	Region shard.Region `json:"region"`
+	Zone   shard.Zone   `json:"zone,omitempty"`
 	PID    int          `json:"pid"`
 	Argv   []string     `json:"argv"`
 	Log    string       `json:"log"`
@@ -53,7 +55,7 @@ func (c *Cluster) describeGateways(o Options, s settings) {
 	ports := portRange{s.BasePort, s.Spec.Nodes}.gatewayPorts(s.Controls, count)
 	for i := range min(count, len(ports)) {
 		name, region := fmt.Sprint("g", i), s.region(i)
-		g := &Gateway{Region: region, RESP: hostPort(loopback, ports[i])}
+		g := &Gateway{Region: region, Zone: s.zone(i), RESP: hostPort(loopback, ports[i])}
 		g.Process = &Process{Name: name, Log: filepath.Join(c.Dir, "logs", name+".log"), Argv: []string{o.Binary, "gateway"}}
 		if count+i < len(ports) {
 			g.HTTP = hostPort(loopback, ports[count+i])
@@ -62,7 +64,7 @@ func (c *Cluster) describeGateways(o Options, s settings) {
 		if o.Faults {
 			g.takeFaults(c.Dir)
 		}
-		g.flags("addr", strings.Join(c.seedsIn(region), ","), "region", string(region), "listen", g.RESP, "http", g.HTTP, "memory", gatewayMemory())
+		g.flags("addr", strings.Join(c.seedsIn(region), ","), "region", string(region), "zone", string(g.Zone), "listen", g.RESP, "http", g.HTTP, "memory", gatewayMemory())
 		g.Argv = append(g.Argv, "--credentials="+c.serverCredentials(auth.Gateway)) // Even if it is empty, or $CASCADE_CREDENTIALS would count.
 		c.Gateways = append(c.Gateways, g)
 	}

@@ -52,7 +52,7 @@ func (c *Cluster) Manifest() Manifest {
 		m.Nodes = append(m.Nodes, NodeInfo{ID: n.ID, Region: n.Region, Zone: n.Zone, ProcessInfo: info(n.Process, n.Addr), RESP: n.RESP, HTTP: n.HTTP})
 	}
 	for _, g := range c.Gateways {
-		m.Gateways = append(m.Gateways, GatewayInfo{ID: g.Name, Region: g.Region, PID: g.PID(), Argv: g.Argv, Log: g.Log, RESP: g.RESP, HTTP: g.HTTP})
+		m.Gateways = append(m.Gateways, GatewayInfo{ID: g.Name, Region: g.Region, Zone: g.Zone, PID: g.PID(), Argv: g.Argv, Log: g.Log, RESP: g.RESP, HTTP: g.HTTP})
 	}
 	return m
 }

@@ -42,7 +42,7 @@ func (r *Router) forwardersOf(id shard.ID) *forwarders {
 		}
 		nodes, active := r.Layout().Forwarders(r.Layout().Homes[id].Group, p.Region)
 		peers := r.peersOf(nodes)
-		slices.SortFunc(peers[:active], func(a, b *peer) int { return cmp.Compare(a.lot, b.lot) })
+		slices.SortFunc(peers[:active], byLot)
 		if regions = append(regions, p.Region); len(regions) == 1 {
 			g.forwarders.near = peers
 		} else {
@@ -104,7 +104,7 @@ func (r *Router) wayOf(id shard.ID) *peer {
 	primary, d := r.primary(id), r.gates[id].detour
 	switch {
 	case r.gateways != nil:
-		return r.reader(&r.gateways.group, r.now())
+		return r.reader(r.groupOf(id), r.now())
 	case r.opts.Forwarder || primary != nil && primary.ID == r.opts.Self:
 		return primary
 	case d == nil && primary != nil && primary.direct.open:

@@ -7,49 +7,81 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/protocol/spread"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// A router that has dialled gateways sends them all that names no node. They are the one group of every
-// shard, so its reads choose among them and hedge as they do among followers, and its writes take the reader.
+// A router that has dialled gateways sends them all that names no node. They stand for the nodes of every
+// group, so its reads choose among them and hedge as they do among followers, and its writes take the reader.
 // A gateway finds its own way to the nodes, and holds a request for as long as that takes. So the router
 // needs no search. While a request is slow it only asks whether its gateway still reaches the shard.
 
-// gateways is the group of a router's gateways.
-type gateways struct {
-	group
-	asking  bool
-	nextAsk shard.Instant
-	turn    int // Of the next one to ask in place of the reader.
+// pool is a router's gateways, in the order of their addresses.
+type pool []*peer
+
+// classes returns the view of each of the layout's groups, which is that of its class. The gateways of the caller's zone form the
+// classes. A class has its own gateways first, then the zone's others, and then all the rest. Lots spread a crowd over each part.
+func (gateways pool) classes(layout *placement.Layout, zone shard.Zone) []*group {
+	elsewhere := func(p *peer) bool { return zone != "" && p.Zone != "" && p.Zone != zone }
+	near := slices.DeleteFunc(slices.Clone(gateways), elsewhere)
+	if len(near) == 0 {
+		near = gateways
+	}
+	division := spread.Divide(len(near), layout)
+	classes := make([]*group, division.Count)
+	for class := range classes {
+		var own, others []*peer
+		for place, p := range near {
+			if division.OfGateway(place) == spread.Class(class) {
+				own = append(own, p)
+			} else {
+				others = append(others, p)
+			}
+		}
+		far := slices.DeleteFunc(slices.Clone(gateways), func(p *peer) bool { return slices.Contains(near, p) })
+		classes[class] = new(group)
+		for _, part := range [][]*peer{own, others, far} {
+			classes[class].order = append(classes[class].order, slices.SortedFunc(slices.Values(part), byLot)...)
+		}
+	}
+	groups := make([]*group, len(layout.Groups))
+	for i, class := range division.OfGroup {
+		groups[i] = classes[class]
+	}
+	return groups
 }
 
-// useGateways follows New, before any call. Each client has an order of its own, so a crowd spreads evenly.
+// question is a class's asking of its gateways whether they reach a shard.
+type question struct {
+	open bool
+	next shard.Instant
+	turn int // Of the next gateway to ask in place of the reader.
+}
+
+// useGateways follows New, before any call.
 func (r *Router) useGateways(addrs []string) {
-	r.gateways = new(gateways)
-	addrs = slices.Compact(slices.Sorted(slices.Values(addrs)))
-	for _, i := range rand.Perm(len(addrs)) {
-		node := placement.Node{ID: shard.NodeID("gateway " + addrs[i]), Addr: addrs[i], Region: r.opts.Region}
-		r.gateways.order = append(r.gateways.order, &peer{Node: node, gateway: true})
+	r.mu.Lock()
+	defer r.unlock()
+	for _, addr := range slices.Compact(slices.Sorted(slices.Values(addrs))) {
+		node := placement.Node{ID: shard.NodeID("gateway " + addr), Addr: addr, Region: r.opts.Region}
+		r.gateways = append(r.gateways, &peer{Node: node, gateway: true, lot: rand.Uint64()})
 	}
-	r.putGatewaysFirst()
+	r.arrange(r.Layout())
+	if r.opts.Zone != "" && len(r.gateways) > 1 {
+		r.greetInTurn(slices.SortedFunc(slices.Values(r.gateways), byLot))
+	}
+}
+
+// greetInTurn connects to each gateway, since only its greeting tells its zone.
+func (r *Router) greetInTurn(gateways []*peer) {
+	if len(gateways) > 0 && r.ctx.Err() == nil {
+		r.ask(&wire.Request{Verb: wire.Time}, gateways[0], r.now(), func(*Result) { r.greetInTurn(gateways[1:]) })
+	}
 }
 
 // UsesGateways reports that the router was given gateways' addresses.
 func (r *Router) UsesGateways() bool { return r.gateways != nil }
-
-// putGatewaysFirst follows each new grouping of the nodes.
-func (r *Router) putGatewaysFirst() {
-	if r.gateways == nil {
-		return
-	}
-	for _, p := range r.gateways.order {
-		r.peers[p.ID] = p
-	}
-	for i := range r.groups {
-		r.groups[i] = &r.gateways.group
-	}
-}
 
 // name returns the node that a dial of p must reach, which is none for a gateway.
 func (p *peer) name() shard.NodeID {
@@ -70,23 +102,25 @@ func (p *peer) checkKind(welcome link.Welcome) error {
 // questionGateway follows a request that is slow, refused or given up. If the reader does not reach
 // the shard, or does not say, the next gateway is asked, and takes over if it fares better.
 func (r *Router) questionGateway(id shard.ID, now shard.Instant) {
-	g := r.gateways
-	if g.asking || now < g.nextAsk || r.ctx.Err() != nil {
+	g := r.groupOf(id)
+	q := &g.question
+	if q.open || now < q.next || r.ctx.Err() != nil {
 		return
 	}
-	g.asking, g.nextAsk = true, now.Add(answerWithin)
-	reader := r.reader(&g.group, now)
-	r.askGateway(reader, id, wire.Stalled, now, func(outlook wire.Outlook) {
-		if g.turn++; g.order[g.turn%len(g.order)] == reader {
-			g.turn++
+	q.open, q.next = true, now.Add(answerWithin)
+	reader := r.reader(g, now)
+	r.askGateway(g, reader, id, wire.Stalled, now, func(outlook wire.Outlook) {
+		q.turn++
+		if g.order[q.turn%len(g.order)] == reader {
+			q.turn++
 		}
-		r.askGateway(g.order[g.turn%len(g.order)], id, outlook, r.now(), func(wire.Outlook) { g.asking = false })
+		r.askGateway(g, g.order[q.turn%len(g.order)], id, outlook, r.now(), func(wire.Outlook) { q.open = false })
 	})
 }
 
 // askGateway makes p the reader if its outlook is better than toBeat, and sends it the writes that wait elsewhere.
-func (r *Router) askGateway(p *peer, id shard.ID, toBeat wire.Outlook, now shard.Instant, otherwise func(wire.Outlook)) {
-	g, reader, within := r.gateways, r.gateways.reader, r.answerTime(p, now)
+func (r *Router) askGateway(g *group, p *peer, id shard.ID, toBeat wire.Outlook, now shard.Instant, otherwise func(wire.Outlook)) {
+	reader, within := g.reader, r.answerTime(p, now)
 	if p.conn == nil || !p.conn.greeted {
 		within += answerWithin
 	}
@@ -101,7 +135,8 @@ func (r *Router) askGateway(p *peer, id shard.ID, toBeat wire.Outlook, now shard
 			otherwise(outlook)
 			return
 		}
-		if g.asking = false; g.reader == reader && p != reader {
+		g.question.open = false
+		if g.reader == reader && p != reader {
 			reader.shunnedUntil, g.reader = now.Add(shunFor), p
 		}
 		r.reroute(func(shard.ID) bool { return true }, now)

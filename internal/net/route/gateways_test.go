@@ -2,7 +2,9 @@ package route
 
 import (
 	"encoding/json"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -123,4 +125,79 @@ func TestReadsThatGatewaysHoldDozeUntilOneServes(t *testing.T) {
 	a.cutOff.Store(false)
 	b.cutOff.Store(false)
 	eventually(t, "an answer wakes them", func() bool { return r.Do(t.Context(), get("k"), Plan{}).Err == nil && dozing() == 0 })
+}
+
+// fleetOf returns the layout of f with a shard in each of 47 groups.
+func fleetOf(f *fakeCluster) *placement.Layout {
+	layout := *f.layout.Load()
+	layout.Groups, layout.Homes = slices.Repeat(layout.Groups, 47), nil
+	for id := range layout.Groups {
+		layout.Homes = append(layout.Homes, placement.Home{Group: placement.GroupID(id), Members: []shard.NodeID{"n0", "n1", "n2"}})
+	}
+	return &layout
+}
+
+func TestClientsSendEachGatewayOneClassOfGroupsUntilThatClassFails(t *testing.T) {
+	t.Parallel()
+	layout := fleetOf(newFakeCluster(t))
+	var gateways []*fakeGateway
+	var addrs []string
+	for range 6 {
+		g := newFakeGateway(t, layout)
+		gateways, addrs = append(gateways, g), append(addrs, g.addr)
+	}
+	// A slow read may try any gateway, so writes show best where requests go.
+	write := func(r *Router, id shard.ID) *fakeGateway {
+		put := shard.Op{Kind: shard.OpPut, Key: shard.KeyIn(id, layout.Shards())}
+		by := must(t, r, &wire.Request{Verb: wire.Change, Shard: id, Write: shard.Write{Ops: []shard.Op{put}}})
+		return gateways[slices.Index(addrs, strings.TrimPrefix(string(by), "gateway "))]
+	}
+	groups := map[*fakeGateway]map[shard.ID]bool{}
+	var r *Router
+	for range 30 {
+		seeds := slices.Clone(addrs)
+		rand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
+		var err error
+		if r, err = Dial(t.Context(), seeds, Options{}); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(r.Close)
+		for id := range shard.ID(layout.Shards()) {
+			g := write(r, id)
+			if groups[g] == nil {
+				groups[g] = map[shard.ID]bool{}
+			}
+			groups[g][id] = true
+		}
+	}
+	for _, g := range gateways {
+		if len(groups[g]) < 15 || len(groups[g]) > 16 {
+			t.Errorf("a gateway got the writes of %d groups", len(groups[g]))
+		}
+		g.cutOff.Store(groups[g][0])
+	}
+	if g := write(r, 0); g.cutOff.Load() {
+		t.Error("a gateway that is cut off confirmed a write")
+	}
+	must(t, r, &wire.Request{Verb: wire.Get, MaxAge: shard.MaxAge, Keys: [][]byte{shard.KeyIn(0, layout.Shards())}})
+}
+
+func TestTheGatewaysOfAClientsZoneFormItsClasses(t *testing.T) {
+	var gateways pool
+	for _, zone := range "abcabcabc" {
+		gateways = append(gateways, &peer{Node: placement.Node{Zone: shard.Zone(zone)}, lot: rand.Uint64()})
+	}
+	layout, firsts := fleetOf(newFakeCluster(t)), map[*peer]bool{}
+	for _, g := range gateways.classes(layout, "b") {
+		firsts[g.order[0]] = true
+		if len(g.order) != len(gateways) || slices.ContainsFunc(g.order[:3], func(p *peer) bool { return p.Zone != "b" }) {
+			t.Fatal("a class lacks a gateway, or prefers one of another zone")
+		}
+	}
+	if len(firsts) != 3 {
+		t.Errorf("%d of the zone's 3 gateways have a class", len(firsts))
+	}
+	if g := gateways.classes(layout, "elsewhere")[0]; len(g.order) != len(gateways) {
+		t.Errorf("a client in a zone without gateways has %d", len(g.order))
+	}
 }

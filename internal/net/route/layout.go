@@ -1,13 +1,12 @@
 package route
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -200,7 +199,7 @@ func (r *Router) SetLayout(layout *placement.Layout) {
 func (r *Router) adopt(layout *placement.Layout) {
 	r.moving = slices.ContainsFunc(layout.Homes, func(h placement.Home) bool { return h.Move.Stage != "" })
 	if old := r.layout.Swap(layout); old != nil {
-		if change := placement.Diff(old, layout); !change.Regroups() {
+		if change := placement.Diff(old, layout); !change.Regroups() && maps.Equal(old.ContendedHosts, layout.ContendedHosts) {
 			for id := range change.Homes {
 				r.countMembers(r.syncSets[id], -1)
 				r.guessSyncSet(id)
@@ -215,7 +214,7 @@ func (r *Router) adopt(layout *placement.Layout) {
 
 // regroup goes through every node and shard.
 func (r *Router) regroup(layout *placement.Layout) {
-	oldPeers, oldGroups := r.peers, r.groups
+	oldPeers := r.peers
 	r.peers = make(map[shard.NodeID]*peer, len(layout.Nodes))
 	for _, node := range layout.Nodes {
 		p := oldPeers[node.ID]
@@ -228,18 +227,32 @@ func (r *Router) regroup(layout *placement.Layout) {
 	for id := range shard.ID(layout.Shards()) {
 		r.guessSyncSet(id)
 	}
-	r.groups = make([]*group, len(layout.Groups))
-	for i, g := range layout.Groups {
-		r.groups[i] = r.newGroup(g)
-		if i < len(oldGroups) && slices.Contains(r.groups[i].order, oldGroups[i].reader) {
-			r.groups[i].reader = oldGroups[i].reader
-		}
-	}
-	r.putGatewaysFirst()
+	r.arrange(layout)
 	r.endLostDetours()
 	for id, p := range oldPeers {
 		if r.peers[id] != p && p.conn != nil {
 			r.drop(p, errors.New("the node has moved or left"), r.now())
+		}
+	}
+}
+
+// arrange puts each group's nodes in order, or the gateways that stand for them. A group keeps its reader, until a review finds a better one.
+func (r *Router) arrange(layout *placement.Layout) {
+	old := r.groups
+	if r.gateways != nil {
+		r.groups = r.gateways.classes(layout, r.opts.Zone)
+	} else {
+		r.groups = make([]*group, len(layout.Groups))
+		for i, g := range layout.Groups {
+			r.groups[i] = newGroup(r.peersOf(g.Nodes), layout, r.opts)
+		}
+	}
+	for _, p := range r.gateways {
+		r.peers[p.ID] = p
+	}
+	for i, g := range r.groups[:min(len(old), len(r.groups))] {
+		if slices.Contains(g.order, old[i].reader) {
+			g.reader = old[i].reader
 		}
 	}
 }
@@ -259,19 +272,4 @@ func (r *Router) guessSyncSet(id shard.ID) {
 
 func keeps(layout *placement.Layout, id shard.ID, node shard.NodeID) bool {
 	return slices.Contains(layout.Holders(id), node) || slices.Contains(layout.Guests(id), node)
-}
-
-func (r *Router) newGroup(from placement.Group) *group {
-	g := new(group)
-	for _, id := range from.Nodes {
-		g.order = append(g.order, r.peers[id])
-	}
-	rank := func(p *peer) time.Duration {
-		if p.ID == r.opts.Prefer {
-			return -1
-		}
-		return p.distance
-	}
-	slices.SortFunc(g.order, func(a, b *peer) int { return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.lot, b.lot)) })
-	return g
 }

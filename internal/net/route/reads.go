@@ -34,16 +34,19 @@ const (
 
 // group is the router's view of a placement.Group.
 //
-// The reader changes only when it has failed, or when another node serves a
-// read that it did not, or a review's. So a failover, which makes every copy refuse
-// alike, moves nobody.
+// The reader changes only when it has failed, or when another node serves a read that it
+// did not, a review's, or the one that begins a turn. So a failover, which makes every copy
+// refuse alike, moves nobody.
 type group struct {
 	forwarders *forwarders // Nil until they are needed.
-	order      []*peer     // Preferred first, then nearest first, and otherwise at random.
+	order      []*peer     // By rank, and otherwise at random.
 	reader     *peer
+	turn       turn
+	feeder     *peer         // The former reader that keeps the feeds while turns pass, or nil.
 	nextChoice shard.Instant // Until then, no node is known to be better than a failed reader.
 	nextReview shard.Instant
-	spurned    []*peer // Those that failed a review in this round.
+	spurned    []*peer  // Those that failed a review in this round.
+	question   question // If the group is a class of gateways.
 	tour       tour
 	drought    drought
 	backlog    backlog
@@ -61,6 +64,7 @@ func (r *Router) groupOf(id shard.ID) *group { return r.groups[r.Layout().Homes[
 // Reasons not to read from a node. Each outweighs all those above it.
 const (
 	hostTried = 1 << iota
+	zoneTried
 	regionTried
 	shunned
 	member
@@ -101,6 +105,9 @@ nodes:
 			}
 			if a.peer.Region == p.Region {
 				inRegion++
+			}
+			if a.peer.Region == p.Region && a.peer.Zone == p.Zone && p.Zone != "" {
+				against |= zoneTried
 			}
 			if a.peer.Host == p.Host && p.Host != "" {
 				against |= hostTried
@@ -181,7 +188,14 @@ func hedgeAt(now shard.Instant, patience time.Duration) shard.Instant {
 }
 
 func (r *Router) startRead(c *call, now shard.Instant) {
-	p := r.reader(r.readersOf(c.shard, now), now)
+	g := r.readersOf(c.shard, now)
+	p := r.reader(g, now)
+	if c.verb.IsFeed() && g.feeder != nil {
+		if g.feeder.rank != p.rank || r.reluctance(g.feeder, now) > 0 {
+			g.feeder = p
+		}
+		p = g.feeder
+	}
 	leaves := r.send(c, p, now, c.verb == wire.Get || c.verb == wire.Scan)
 	r.schedule(c, hedgeAt(leaves, patience(p, c.verb, c.maxAge)), now)
 }
@@ -385,7 +399,13 @@ func (r *Router) readServed(c *call, p *peer, now shard.Instant) {
 	if c.kept.leftAt != 0 {
 		r.lateReadServed(c, p, now)
 	}
+	if c.verb.IsFeed() && p != g.feeder && c.tried(g.feeder) {
+		g.feeder = nil
+	}
 	if len(c.attempts) > 1 && c.attempts[0].peer == g.reader && p != g.reader && slices.Contains(g.order, p) {
+		if p.Zone != g.reader.Zone {
+			g.nextReview = now // The rest of the zone may be well.
+		}
 		g.reader.shunnedUntil = now.Add(shunFor)
 		g.reader = p
 	}
@@ -412,21 +432,25 @@ func (r *Router) review(req *wire.Request, now shard.Instant) {
 		return
 	}
 	r.askWithin(req, best, patience(best, req.Verb, req.MaxAge), now, func(result *Result) {
-		r.reviewed(g, best, result.Err == nil, r.now())
+		switch now := r.now(); {
+		case result.Err != nil:
+			best.passes, best.shunnedUntil, g.spurned = 0, now.Add(shunFor), append(g.spurned, best)
+		case !g.passed(best, now) && r.budget.has(g.longestPass(), now):
+			r.budget.spend(now)
+			g.nextReview = now
+		}
 	})
 }
 
-// reviewed ends a review. A node that has failed lately may be catching up shard by shard, so it must serve a run of them.
-func (r *Router) reviewed(g *group, p *peer, served bool, now shard.Instant) {
-	switch p.passes++; {
-	case !served:
-		p.passes, p.shunnedUntil, g.spurned = 0, now.Add(shunFor), append(g.spurned, p)
-	case p.passes >= probationPasses || p.shunnedUntil == 0 || now.Sub(p.shunnedUntil) > probationFor:
-		g.reader, p.passes, p.refusesSince = p, 0, 0
-	case r.budget.has(g.longestPass(), now):
-		r.budget.spend(now)
-		g.nextReview = now
+// passed notes that p has served a spare read, and reports whether that has made it the reader. A node that
+// has failed lately may be catching up shard by shard, so it must serve a run of them.
+func (g *group) passed(p *peer, now shard.Instant) bool {
+	p.passes++
+	if p.passes < probationPasses && p.shunnedUntil != 0 && now.Sub(p.shunnedUntil) <= probationFor {
+		return false
 	}
+	g.reader, p.passes, p.refusesSince = p, 0, 0
+	return true
 }
 
 // challenger returns the best node that beats the reader, or nil. Each gets one turn

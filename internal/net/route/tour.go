@@ -55,10 +55,8 @@ func (r *Router) visitNext(c *call, now shard.Instant) {
 
 // visit makes p the reader if it serves c's request. Otherwise it leaves no connection behind.
 func (r *Router) visit(c *call, g *group, p *peer, now shard.Instant) {
-	var req wire.Request
-	_, _ = req.Decode(c.body) // The body is this package's own encoding.
 	dialled := p.conn == nil
-	r.askWithin(&req, p, maxSilence, now, func(result *Result) {
+	r.askWithin(c.spare(), p, maxSilence, now, func(result *Result) {
 		if result.Err == nil {
 			g.reader, g.tour.visited = p, nil
 		} else if dialled {

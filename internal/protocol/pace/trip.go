@@ -29,9 +29,10 @@ func (t *Trip) Observe(taken time.Duration) {
 func (t *Trip) Usual() time.Duration { return t.usual }
 
 // Dear reports that trips are slow enough for Pacer.Dear.
-func (t *Trip) Dear() bool { return t.FrameGap() == mostFrameGap }
+func (t *Trip) Dear() bool { return t.FrameGap(1) == mostFrameGap }
 
-// FrameGap returns the time to leave between frames of reads, while they are held.
-func (t *Trip) FrameGap() time.Duration {
-	return min(max(tripsPerGap*t.usual, leastFrameGap), mostFrameGap)
+// FrameGap returns the time to leave between frames of reads, while they are held. It grows with the
+// number of the sender's busy streams, since all their frames take the same processors.
+func (t *Trip) FrameGap(streams int) time.Duration {
+	return min(max(tripsPerGap*t.usual, time.Duration(streams)*gapPerStream, leastFrameGap), mostFrameGap)
 }

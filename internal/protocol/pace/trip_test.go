@@ -5,6 +5,13 @@ import (
 	"time"
 )
 
+func TestFrameGapGrowsWithTheSendersStreams(t *testing.T) {
+	var quick Trip
+	if few, some, many := quick.FrameGap(4), quick.FrameGap(10), quick.FrameGap(47); few != leastFrameGap || some <= few || many != mostFrameGap {
+		t.Errorf("4, 10 and 47 streams have gaps of %v, %v and %v", few, some, many)
+	}
+}
+
 func TestFrameGapFollowsTheUsualTripAndNotStalls(t *testing.T) {
 	var trip Trip
 	for _, c := range []struct{ usual, least, most time.Duration }{
@@ -18,7 +25,7 @@ func TestFrameGapFollowsTheUsualTripAndNotStalls(t *testing.T) {
 				trip.Observe(time.Second)
 			}
 		}
-		if gap := trip.FrameGap(); gap < c.least || gap > c.most {
+		if gap := trip.FrameGap(1); gap < c.least || gap > c.most {
 			t.Errorf("trips of %v gave a gap of %v, want %v to %v", c.usual, gap, c.least, c.most)
 		}
 	}

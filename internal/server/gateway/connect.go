@@ -21,6 +21,7 @@ func (g *gateway) connect(ctx context.Context) (*route.Router, *clusterClock, er
 		if err == nil {
 			cluster := newClusterClock(router)
 			if err = cluster.read(ctx); err == nil {
+				g.checkZone(router)
 				return router, cluster, nil
 			}
 			router.Close()
@@ -40,7 +41,10 @@ func (g *gateway) connect(ctx context.Context) (*route.Router, *clusterClock, er
 
 // dial returns a router of the gateway's region. That is the first seed's, even if another has answered.
 func (g *gateway) dial(ctx context.Context) (*route.Router, error) {
-	options := route.Options{Region: g.Region, Credentials: g.access.own, CallBytes: g.inTransit(), Delivered: g.answers.flush, Gather: poll.AwaitTurn}
+	options := route.Options{
+		Region: g.Region, Zone: g.Zone, Credentials: g.access.own, CallBytes: g.inTransit(),
+		Merge: true, Delivered: g.answers.flush, Gather: poll.AwaitTurn,
+	}
 	router, err := route.Dial(ctx, g.Seeds, options)
 	if err != nil {
 		return nil, err
@@ -58,4 +62,12 @@ func (g *gateway) dial(ctx context.Context) (*route.Router, error) {
 		return nil, fmt.Errorf("the cluster has no region %q; \"cascade status\" lists its regions", g.Region)
 	}
 	return router, nil
+}
+
+// checkZone warns of what may be a misspelt zone. It is no error, since an application may run in a zone that has no node.
+func (g *gateway) checkZone(router *route.Router) {
+	inZone := func(n placement.Node) bool { return n.Region == router.Region() && n.Zone == g.Zone }
+	if g.Zone != "" && !slices.ContainsFunc(router.Layout().Nodes, inZone) {
+		g.Logger.Warn("no node is in this zone, so reads go to the whole region", "zone", g.Zone, "region", router.Region())
+	}
 }

@@ -52,7 +52,7 @@ func (g *gateway) newGoClients(router *route.Router, session *route.Session, clu
 	return &goClients{
 		router: router, session: session, cluster: cluster, metrics: g.metrics, answers: &g.answers, held: link.NewHoldings(g.inTransit()), stopped: g.stopped, lastSeen: layout,
 		door: link.Gateway{
-			Cluster: layout.Cluster, Region: router.Region(), Machine: machine.ID(), Callers: g.access.callers,
+			Cluster: layout.Cluster, Region: router.Region(), Zone: g.Zone, Machine: machine.ID(), Callers: g.access.callers,
 			TimeOfDay: func() shard.WallTime { return router.TimeOfDay(cluster.timeOfDay().Latest) },
 		},
 	}

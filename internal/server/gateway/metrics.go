@@ -51,15 +51,17 @@ func newMetrics() *metrics {
 }
 
 // describe adds the metrics of a gateway that serves.
-func (m *metrics) describe(region shard.Region, redis *resp.Server, commands *meter.Meter, credentials *auth.Credentials) {
+func (m *metrics) describe(router *route.Router, redis *resp.Server, commands *meter.Meter, credentials *auth.Credentials) {
 	m.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
 		out <- web.Histogram("gateway_command_duration_seconds", web.CommandsHelp, &commands.CommandLatency)
 	}))
-	f, labels := m.factory, prometheus.Labels{"region": strings.ToValidUTF8(string(region), "?"), "version": version.Number()}
+	f, labels := m.factory, prometheus.Labels{"region": strings.ToValidUTF8(string(router.Region()), "?"), "version": version.Number()}
 	f.NewGauge(prometheus.GaugeOpts{Name: "info", Help: "Names the gateway's region and version. Always 1.", ConstLabels: labels}).Set(1)
 	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "clients", Help: "Open connections of Redis and Go clients."}, func() float64 { return float64(redis.Clients().Open) })
 	f.NewCounterFunc(prometheus.CounterOpts{Name: "clients_accepted_total", Help: "Connections taken."}, func() float64 { return float64(redis.Clients().Accepted) })
 	f.NewCounterFunc(prometheus.CounterOpts{Name: "clients_rejected_total", Help: "Connections turned away at --max-clients."}, func() float64 { return float64(redis.Clients().Rejected) })
+	f.NewCounterFunc(prometheus.CounterOpts{Name: "frames_total", Help: "Frames of requests sent to the nodes."}, func() float64 { return float64(router.Traffic().Frames) })
+	f.NewCounterFunc(prometheus.CounterOpts{Name: "merged_reads_total", Help: "Reads that shared an equal one's request to a node."}, func() float64 { return float64(router.Traffic().Merged) })
 	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "certificate_expiring", Help: "1 while the gateway's certificate has less than 30 days left."}, func() float64 {
 		if credentials.Expiring().IsZero() {
 			return 0
