@@ -5,6 +5,7 @@ package memnet
 import (
 	"context"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"testing"
@@ -28,6 +29,25 @@ type listener struct {
 }
 
 func (l listener) Addr() net.Addr { return l.addr }
+
+func (l listener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return conn{accepted}, nil
+}
+
+// conn reports a read's deadline with the error of package net, which bufconn does not.
+type conn struct{ net.Conn }
+
+func (c conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if os.IsTimeout(err) {
+		err = os.ErrDeadlineExceeded
+	}
+	return n, err
+}
 
 // Listen listens at a new address, until the test ends.
 func (n *Network) Listen(t testing.TB) net.Listener {

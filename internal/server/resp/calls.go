@@ -49,7 +49,7 @@ func (c *conn) startCall(cmd *handler, a args) {
 // answerQuery is the hot path of a quick read of one key, and allocates nothing. It reports whether it has answered.
 func (c *conn) answerQuery(cmd *command.Command, a args) bool {
 	call, bad := cmd.Split(a[1:])
-	if bad != nil || len(call.Keys) > 1 || len(call.Keys[0]) > shard.MaxKeyBytes || c.flow != nil {
+	if bad != nil || len(call.Keys) > 1 || len(call.Keys[0]) > shard.MaxKeyBytes || c.server.opts.Gateway {
 		return false
 	}
 	c.oneQuery[0] = call.Append(c.queryRoom[:0], c.out.Dialect)

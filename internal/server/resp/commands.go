@@ -39,7 +39,7 @@ type handler struct {
 	keyless bool
 
 	// The first of these that is set runs the command. MULTI never uses start.
-	start  func(*conn, args)                // Answers in its turn by itself, perhaps through the window.
+	start  func(*conn, args)                // Answers in its turn by itself, perhaps through the flow.
 	onKeys *command.Command                 // Its row in the engine's table.
 	plan   func(args) (step, *wire.Refusal) // It may keep the words.
 	run    func(*conn, args)                // Runs once all earlier commands are answered.

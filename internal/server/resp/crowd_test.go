@@ -9,26 +9,16 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// Each run has the node run out of room at another command of the transaction.
-func TestShedCommandsOfATransactionDoNotRun(t *testing.T) {
+// A connection of a crowded server has room for only freeJobs commands. The others wait, and none is refused.
+func TestACrowdedServerAnswersAWholePipeline(t *testing.T) {
 	for _, before := range []int{1, freeJobs} {
 		s, addr := newFake().serve(t, Options{})
-		if !s.room.TryAcquire(maxServerJobs) {
-			t.Fatal("an idle node has no room")
-		}
-		c := dial(t, addr)
-		replies := c.pipeline(slices.Concat(slices.Repeat([]string{"GET k"}, before), []string{"MULTI"}, slices.Repeat([]string{"INCR k:n"}, 10))...)
-		s.room.Release(maxServerJobs)
-		c.expect("MULTI", replies[before], "+OK")
-		c.expect("EXEC", c.do("EXEC"), "[...]")
-		c.play(fmt.Sprintf("GET k:n => '%d'", strings.Count(strings.Join(replies, " "), "+QUEUED")))
+		s.deepFlows.Add(maxServerJobs)
+		const increments = 3 * freeJobs
+		dial(t, addr).playAtOnce(strings.Repeat("INCR k => ...\n", before) + "MULTI => +OK\n" +
+			strings.Repeat("INCR k:n => +QUEUED\n", increments) + "EXEC => [...]\n" +
+			strings.Repeat("INCR k:n => ...\n", increments) + fmt.Sprintf("GET k:n => '%d'", 2*increments))
 	}
-}
-
-func TestAShortPipelineOfReadsTakesLittleRoom(t *testing.T) {
-	s, addr := newFake().serve(t, Options{})
-	s.room.TryAcquire(maxServerJobs - 10)
-	dial(t, addr).playAtOnce(strings.Repeat("GET k => $-1\n", 10))
 }
 
 func TestOpenTransactionsAreChargedForAllThatTheyRetain(t *testing.T) {

@@ -25,7 +25,7 @@ type farewell struct {
 // judgeHangUp follows the end of a flow's input. A client that closes only its sending half, and
 // still means its commands, does so right after them.
 func (c *conn) judgeHangUp(err error) {
-	f := c.flow
+	f := &c.flow
 	c.presence.ask() // A later look could not tell how soon it came.
 	late := f.quiet > quietTime || clock.Now().Sub(f.queue[0].arrival) > slowPipeline
 	if c.seat.hangUp(); !errors.Is(err, io.EOF) || late && !f.farewell.seen {
@@ -46,7 +46,7 @@ func (c *conn) checkPresence() {
 
 // closedWholly follows a hang-up, and reports that the client is known to read no more either.
 func (c *conn) closedWholly() bool {
-	f, p := c.flow, &c.presence
+	f, p := &c.flow, &c.presence
 	caller, _ := p.ask()
 	switch end := &f.farewell; {
 	case end.listens:

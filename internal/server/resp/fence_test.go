@@ -61,14 +61,6 @@ func TestNoWritePassesOneThatNeverReachedThePrimary(t *testing.T) {
 		c.send(encode("MULTI") + encode("SET", "a", strings.Repeat("x", 2*maxReadBytes)) + encode("EXEC") + encode("SET", "a", "2"))
 		c.expect("the pipeline", strings.Join(c.receiveMany(4), " "), "+OK -OVERLOADED ... -EXECABORT ... -UNAVAILABLE not attempted...")
 	})
-	t.Run("shed", func(t *testing.T) {
-		s, addr := newFake().serve(t, Options{})
-		s.room.TryAcquire(maxServerJobs)
-		replies := dial(t, addr).pipeline(slices.Repeat([]string{"SET a 1"}, minReadBytes/8)...) // A few more than a buffer holds.
-		if slices.Contains(replies[freeJobs:], "+OK") {
-			t.Errorf("a write passed the shed ones: %.30q", slices.Compact(replies))
-		}
-	})
 }
 
 func TestAConnectionThatIsNeverQuietWritesAgain(t *testing.T) {

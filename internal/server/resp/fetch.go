@@ -91,8 +91,8 @@ func (f *fetch) takes(rows []shard.Row) bool {
 
 // startFetch sends the held keys to the router, and reports whether it has.
 func (c *conn) startFetch() bool {
-	router, flow, n := c.server.opts.Fetcher, c.flow, len(c.gets)
-	if router == nil || flow.busy() || len(c.window.jobs) > 0 || flow.usual*n > c.held.free || !flow.known && n > 1 {
+	router, flow, n := c.server.opts.Fetcher, &c.flow, len(c.gets)
+	if router == nil || flow.busy() || c.held.usual*n > c.held.free || !c.held.known && n > 1 {
 		return false
 	}
 	f := fetches.Get().(*fetch)
@@ -146,13 +146,13 @@ func (c *conn) fetchGets() (commands, keys int) {
 	if c.fetch == nil && !c.startFetch() {
 		return 0, 0
 	}
-	f, flow := c.fetch, c.flow
+	f := c.fetch
 	c.awaitFetch(f)
 	if c.reviewLogin(); c.login.access >= auth.ReadOnly {
 		commands, keys = c.replyFetched(f)
 	}
-	if flow.usual = f.bytes / len(f.keys); keys > 0 {
-		flow.known = true
+	if c.held.usual = f.bytes / len(f.keys); keys > 0 {
+		c.held.known = true
 		c.server.opts.Fetcher.Fetched(keys, f.began)
 	}
 	c.fetch = nil
@@ -171,7 +171,7 @@ func (c *conn) awaitFetch(f *fetch) {
 	c.await(func() { c.outwaitFetch(f, followed) })
 }
 
-// outwaitFetch is told whether more input is in hand, since the courier has the stream.
+// outwaitFetch is told whether more input is in hand, since the early sender has the stream.
 func (c *conn) outwaitFetch(f *fetch, followed bool) {
 	for {
 		f.look.Reset(fetchLook)

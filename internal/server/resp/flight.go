@@ -32,33 +32,48 @@ type setback struct {
 	readOutage  *wire.Refusal
 }
 
-// newFlight takes as many of a track's first jobs as can share a request, up to most.
-func (c *conn) newFlight(t *track, most int) *flight {
-	f := c.flow
-	c.stamp()
-	p := &flight{lane: *c.lane(t.shard), view: c.view, login: c.login, track: t, began: c.view.arrival}
-	l, late := &p.lane, t.waiting[0].at < t.setback.end
+// nextRequest returns as many of a track's first jobs as can share a request, up to most.
+func (c *conn) nextRequest(t *track, most int) (jobs []*job) {
+	first, rows := t.waiting[0], 0
+	late, mayMix := first.at < t.setback.end, first.mayGoTogether()
 	for i, next := range t.waiting[:min(most, len(t.waiting), shard.MaxBatchKeys)] {
-		if i > 0 && (next.kind != l.jobs[0].kind || p.rows >= maxWindowRows || late && next.at >= t.setback.end) {
+		mayMix = mayMix && next.mayGoTogether()
+		if i > 0 && (next.kind != first.kind && !mayMix || rows >= maxFlowRows || late && next.at >= t.setback.end) {
 			break
 		}
-		l.jobs, p.rows = append(l.jobs, next.job), p.rows+next.rows()
+		jobs, rows = append(jobs, next.job), rows+next.rows()
 	}
-	for _, j := range l.jobs[mergeable(l.jobs):] {
-		l.jobs, p.rows = l.jobs[:len(l.jobs)-1], p.rows-j.rows()
+	if n := interleaved(jobs, len(c.flow.tracks) > 1); n > 0 {
+		return jobs[:n]
 	}
-	p.tasks, t.waiting = slices.Clone(t.waiting[:len(l.jobs)]), t.waiting[len(l.jobs):]
+	return jobs[:mergeable(jobs)]
+}
+
+// newFlight takes the jobs of nextRequest from their track.
+func (c *conn) newFlight(t *track, jobs []*job) *flight {
+	f := &c.flow
+	c.stamp()
+	p := &flight{lane: *c.lane(t.shard), view: c.view, login: c.login, track: t, began: c.view.arrival}
+	l, late := &p.lane, jobs[0].at < t.setback.end
+	l.jobs, l.beside = jobs, len(f.tracks) > 1
+	for _, j := range jobs {
+		p.rows += j.rows()
+	}
+	p.tasks, t.waiting = slices.Clone(t.waiting[:len(jobs)]), t.waiting[len(jobs):]
+	if c.order == acrossShards {
+		c.placeInOrder(p)
+	}
 	t.flight, t.lacking, f.flights, f.rows = p, false, f.flights+1, f.rows+p.rows
 
-	p.held.answers.of, p.held.usual, p.held.known = &c.server.leases, f.usual, f.known
+	p.held.answers.of, p.held.usual, p.held.known = &c.server.leases, c.held.usual, c.held.known
 	p.held.free = max(0, c.held.free-f.answerBytes) / (len(f.tracks) + 1)
 	p.client.copyOf(&c.presence)
 	l.view, l.held, l.login, l.client, l.readOutage, p.fence = &p.view, &p.held, &p.login, &p.client, nil, l.fence
 	if late {
-		l.exhaustedAt, l.readOutage, p.client.lateEnd = t.setback.exhaustedAt, t.setback.readOutage, t.setback.end
+		l.exhaustedAt, l.readOutage, p.client.lateEnd = t.setback.exhaustedAt, t.setback.readOutage, max(t.setback.end, p.client.lateEnd)
 	}
-	if p.writes = l.jobs[0].writes(); p.writes {
-		l.seat, l.urgent = c.seat, c.order == acrossShards && len(c.stream.unread()) > 0
+	if p.writes = slices.ContainsFunc(jobs, (*job).writes); p.writes {
+		l.seat, l.urgent = c.seat, c.order == acrossShards && len(c.stream.unread())+c.stream.backlog.size() > 0
 		for _, j := range l.jobs {
 			l.claim.tags = appendTags(l.claim.tags, j)
 		}
@@ -71,21 +86,21 @@ func (c *conn) newFlight(t *track, most int) *flight {
 // copyOf takes what a lane asks of a connection's presence.
 func (p *presence) copyOf(c *presence) {
 	p.socket, p.pauses, p.movedAt, p.checkedTo = c.socket, c.pauses, c.movedAt, c.checkedTo
-	p.owedSince, p.excused = c.owedSince, c.excused
+	p.owedSince, p.excused, p.lateEnd = c.owedSince, c.excused, c.lateEnd
 	p.hungUp, p.timedOut, p.overdue = c.hungUp, c.timedOut, c.overdue
 	p.secure, p.unclear, p.heardAt, p.cameAt, p.yieldsAt = c.secure, c.unclear, c.heardAt, c.cameAt, c.yieldsAt
 	p.killed.Store(c.killed.Load())
 }
 
 func (p *flight) run() {
-	p.lane.runJobs(p.lane.jobs, false)
+	p.lane.run()
 	p.lane.releaseTags()
 }
 
 // fly runs on a goroutine of its own, and tells the connection when it has ended.
 func (c *conn) fly(p *flight) {
 	p.run()
-	f := c.flow
+	f := &c.flow
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.finished = append(f.finished, p); f.listening {
@@ -100,7 +115,7 @@ func (c *conn) fly(p *flight) {
 
 // finish takes in a flight that has ended.
 func (c *conn) finish(p *flight) {
-	f, t := c.flow, p.track
+	f, t := &c.flow, p.track
 	if p.client.timedOut {
 		c.giveUp()
 	}
@@ -115,7 +130,7 @@ func (c *conn) finish(p *flight) {
 		c.seat.queue(task.job, -1)
 	}
 	if held := p.lane.held; held.known {
-		f.usual, f.known = held.usual, true
+		c.held.usual, c.held.known = held.usual, true
 	}
 	switch {
 	case len(ran) == 0:
@@ -149,6 +164,7 @@ func (p *ticket) take(j *job) {
 // keepTroubles passes on what a flight's lane has learnt, to the shard's next lane.
 func (c *conn) keepTroubles(p *flight, ran []task) {
 	own := &p.lane
+	c.flow.ranOut = c.flow.ranOut || p.client.lateEnd == endless
 	if p.client.lateEnd == endless || own.readOutage != nil && len(ran) > 0 && ran[0].at >= p.track.setback.end {
 		p.track.setback = setback{c.stream.received, own.exhaustedAt, own.readOutage}
 	}

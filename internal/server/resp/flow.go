@@ -1,8 +1,10 @@
 package resp
 
 import (
+	"cmp"
 	"errors"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,15 +12,21 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-// A window runs to its end before its connection reads again, so a command that comes a moment late
-// waits for a whole commit. A gateway's connection has a flow instead. It goes on taking commands while
-// earlier ones run, starts each as soon as its shard is free, and sends each reply as soon as its turn has come.
+// Every command that has to wait joins its connection's flow. The flow goes on taking commands while earlier
+// ones run, starts each as soon as its shard is free, and sends each reply as soon as its turn has come.
+// order.go says which commands may be under way together.
 //
 // Only the connection's goroutine touches the flow. Requests run beside it as flights: see flight.go.
 
 const (
 	maxFlowCommands = 4096
 	maxFlowBytes    = 2 << 20
+	// maxFlowRows bounds memory, since each row read may be a whole megabyte that waits for its turn to be sent.
+	maxFlowRows = 64
+	// maxServerJobs bounds the pipelined commands that wait, over all connections.
+	maxServerJobs = 16384
+	// freeJobs is how many a connection may have however crowded the server is.
+	freeJobs = 8
 
 	// A shard's writes that miss a request wait for its commit. So where that takes long, or more input is
 	// at hand, writes start once the client has been quiet for a fiftieth of a commit, or after a tenth of one.
@@ -38,10 +46,10 @@ type flow struct {
 	commandBytes  int   // Of the queue.
 	commands      stake // Their lease, if they need one.
 	answerBytes   int   // Of the answers in the queue that have no lease.
-	usual         int   // See holdings.
-	known         bool
+	mix           mix   // Of the commands since it was last empty.
 
 	quiet    time.Duration // For how long it has listened since the last input.
+	ranOut   bool          // A flight has taken nearly all its time.
 	farewell farewell
 
 	mu        sync.Mutex
@@ -63,6 +71,9 @@ type ticket struct {
 	leased, unleased int
 	borrowed         bool // Its answers have the connection's loan.
 	fences           int  // That its writes have raised.
+
+	early bool          // It is a read that started before all earlier commands had ended.
+	round shard.Instant // That of the sharedRead by which it was read, or zero.
 }
 
 // task is a job with its command.
@@ -80,56 +91,42 @@ type track struct {
 	setback setback
 }
 
-func newFlow(s *Server) *flow {
-	if !s.opts.Gateway {
-		return nil
-	}
-	return &flow{tracks: map[shard.ID]*track{}, commands: stake{of: &s.leases}, news: make(chan struct{}, 1)}
-}
+func (f *flow) busy() bool { return len(f.queue) > 0 }
 
-// busy is false for the nil flow of a node's connection.
-func (f *flow) busy() bool { return f != nil && len(f.queue) > 0 }
-
-// joinFlow takes a job in place of the window, and reports whether it did. After CS.ORDER ALL,
-// reads still take the window, which lets those of many shards share a round.
-func (c *conn) joinFlow(j *job) bool {
-	f := c.flow
-	switch {
-	case f == nil:
-		return false
-	case isOnlyReply(j):
-		if f.busy() {
-			c.push(&ticket{reply: func(o *output) { j.step.reply(o, &j.result) }})
-			return true
-		}
-		return false
-	case c.order == acrossShards && !j.writes():
-		c.drainFlow()
-		return false
-	case c.order == acrossShards && f.tracks[j.shard] == nil:
-		c.settle()
+// enqueue starts a command that has one job.
+func (c *conn) enqueue(j *job) {
+	if c.order == acrossShards {
+		c.awaitOrder(j)
 	}
 	c.push(&ticket{jobs: []*job{j}})
-	return true
+}
+
+// replyInTurn answers the present command, which has taken effect, once the earlier ones have been answered.
+func (c *conn) replyInTurn(reply func(*output)) {
+	if c.flow.busy() {
+		c.push(&ticket{reply: reply})
+	} else {
+		reply(&c.out)
+	}
 }
 
 // push adds the present command to the flow, and returns once there is room for another.
 func (c *conn) push(p *ticket) {
-	f := c.flow
+	f := &c.flow
+	if f.tracks == nil {
+		f.tracks, f.news = map[shard.ID]*track{}, make(chan struct{}, 1)
+	}
 	if !f.busy() {
 		f.quiet = 0
 	}
 	p.open, p.arrival, p.commandBytes = len(p.jobs), c.view.arrival, c.commandBytes
 	for _, j := range p.jobs {
-		t := f.tracks[j.shard]
-		if t == nil {
-			t = &track{shard: j.shard}
-			f.tracks[j.shard], f.ready = t, append(f.ready, t)
-		}
+		t := f.trackOf(j.shard)
 		if j.transaction != nil {
 			p.commandBytes += j.transaction.retained
 		}
 		j.at, t.waiting = c.commandAt, append(t.waiting, task{j, p})
+		f.mix = f.mix.with(j)
 		c.noteJob(j)
 		c.seat.queue(j, 1)
 	}
@@ -140,10 +137,29 @@ func (c *conn) push(p *ticket) {
 	}
 }
 
+// trackOf returns a shard's track. A new one is ready, so the caller must give it a job.
+func (f *flow) trackOf(id shard.ID) *track {
+	t := f.tracks[id]
+	if t == nil {
+		t = &track{shard: id}
+		f.tracks[id], f.ready = t, append(f.ready, t)
+	}
+	return t
+}
+
+// putBack has a track run some reads again, each in the place in which it was sent.
+func (f *flow) putBack(t *track, reads []task) {
+	t.waiting = append(reads, t.waiting...)
+	slices.SortStableFunc(t.waiting, func(a, b task) int { return cmp.Compare(a.at, b.at) })
+	if t.lacking {
+		t.lacking, f.ready = false, append(f.ready, t)
+	}
+}
+
 // flowHasRoom reports that the flow is within this part of its limits. The deep ones share
 // the server's jobs evenly, so a client that takes no replies keeps nothing from the others.
 func (c *conn) flowHasRoom(parts int) bool {
-	f, s := c.flow, c.server
+	f, s := &c.flow, c.server
 	if deep := len(f.queue) >= freeJobs; deep && !f.deep {
 		f.deep = true
 		s.deepFlows.Add(1)
@@ -154,8 +170,8 @@ func (c *conn) flowHasRoom(parts int) bool {
 	return f.commandBytes <= c.held.free || parts*f.commandBytes <= maxFlowBytes && f.commands.raiseTo(f.commandBytes)
 }
 
-// drainFlow finishes the flow's commands, and writes their replies.
-func (c *conn) drainFlow() {
+// settle finishes the flow's commands, and writes their replies.
+func (c *conn) settle() {
 	if c.flow.busy() {
 		c.runFlowUntil(func() bool { return false })
 		c.stamp()
@@ -165,10 +181,13 @@ func (c *conn) drainFlow() {
 // runFlowUntil starts no further command, and returns once the flow is empty or enough is true.
 // Meanwhile it reads ahead, for a hang-up.
 func (c *conn) runFlowUntil(enough func() bool) {
-	f, s, more := c.flow, &c.stream, true
+	f, s, more := &c.flow, &c.stream, true
 	chunk := sync.OnceValue(func() []byte { return make([]byte, spoolChunkBytes) })
+	f.ranOut = false
 	for {
-		if c.advance(false); !f.busy() || enough() {
+		c.advance(false)
+		if !f.busy() || enough() {
+			c.noteLateInput()
 			return
 		}
 		c.pause()
@@ -183,7 +202,7 @@ func (c *conn) runFlowUntil(enough func() bool) {
 
 // keepFlowing follows a batch, and runs further batches until the flow is empty or it can take no more input.
 func (c *conn) keepFlowing() {
-	for f := c.flow; f.busy() && c.held.loan.bytes == 0; {
+	for f := &c.flow; f.busy() && c.held.loan.bytes == 0; {
 		startAt := c.advance(true)
 		if !f.busy() {
 			return
@@ -222,7 +241,7 @@ func (c *conn) inputFits() bool {
 //
 // Invariant: afterwards a busy flow has a flight, or writes that wait.
 func (c *conn) advance(gather bool) (startAt shard.Instant) {
-	f := c.flow
+	f := &c.flow
 	f.mu.Lock()
 	finished := f.finished
 	f.finished = nil
@@ -244,8 +263,12 @@ func (c *conn) advance(gather bool) (startAt shard.Instant) {
 
 // answerFlow writes the replies of the first commands that have run.
 func (c *conn) answerFlow() {
-	f := c.flow
+	f := &c.flow
 	for f.busy() && f.queue[0].open == 0 && !c.done {
+		if c.order == acrossShards && !c.takeInOrder(f.queue[0]) {
+			c.readAgainInOrder()
+			return
+		}
 		p := c.pop()
 		if p.reply != nil {
 			p.reply(&c.out)
@@ -261,14 +284,18 @@ func (c *conn) answerFlow() {
 
 // pop takes the first command out of the flow. Its answers' lease passes to the connection.
 func (c *conn) pop() *ticket {
-	f := c.flow
+	f := &c.flow
 	p := f.queue[0]
 	f.queue[0], f.queue = nil, f.queue[1:]
 	f.commandBytes, f.answerBytes = f.commandBytes-p.commandBytes, f.answerBytes-p.unleased
 	if c.held.answers.bytes += p.leased; f.commandBytes <= c.held.free {
 		f.commands.release()
 	}
-	if f.deep && !f.busy() {
+	if f.busy() {
+		return p
+	}
+	f.mix = mix{}
+	if f.deep {
 		f.deep = false
 		c.server.deepFlows.Add(-1)
 	}
@@ -277,7 +304,7 @@ func (c *conn) pop() *ticket {
 
 // dropFlow empties the flow of a connection that has ended, once nothing is in flight.
 func (c *conn) dropFlow() {
-	f := c.flow
+	f := &c.flow
 	c.giveUp()
 	if c.startWrites(nil, true); f.flights > 0 {
 		return
@@ -291,7 +318,7 @@ func (c *conn) dropFlow() {
 
 // startFlights starts the ready tracks that there is room for, and returns when the first of those that gather will start.
 func (c *conn) startFlights(gather bool) (startAt shard.Instant) {
-	f, now := c.flow, clock.Now()
+	f, now := &c.flow, clock.Now()
 	var writes []*flight
 	ready, left := f.ready, f.ready[:0]
 	for _, t := range ready {
@@ -302,15 +329,17 @@ func (c *conn) startFlights(gather bool) (startAt shard.Instant) {
 		switch {
 		case at > now && (startAt == 0 || at < startAt):
 			startAt = at
-		case at > now, f.flights > 0 && (c.order == acrossShards || f.rows >= maxWindowRows && first.rows() > 0):
-		case first.writes():
+		case at > now, f.flights > 0 && c.waitsForFlights(first.job):
+		default:
+			jobs := c.nextRequest(t, len(t.waiting))
+			if !slices.ContainsFunc(jobs, (*job).writes) {
+				go c.fly(c.newFlight(t, jobs))
+				continue
+			}
 			if len(writes) == 0 {
 				c.checkPresence()
 			}
-			writes = append(writes, c.newFlight(t, len(t.waiting)))
-			continue
-		default:
-			go c.fly(c.newFlight(t, len(t.waiting)))
+			writes = append(writes, c.newFlight(t, jobs))
 			continue
 		}
 		left = append(left, t)
@@ -319,6 +348,11 @@ func (c *conn) startFlights(gather bool) (startAt shard.Instant) {
 	f.ready = left
 	c.startWrites(writes, false)
 	return startAt
+}
+
+// waitsForFlights reports that a job may not start beside those that are under way.
+func (c *conn) waitsForFlights(j *job) bool {
+	return c.order == acrossShards && j.writes() || c.flow.rows >= maxFlowRows && j.rows() > 0
 }
 
 func (c *conn) startWrites(flights []*flight, insist bool) {
@@ -339,7 +373,7 @@ func (c *conn) gatherUntil(write *ticket, now shard.Instant) shard.Instant {
 
 // lendToFirst runs what is left of the first command, if only a lack of room holds it up, and reports whether it did.
 func (c *conn) lendToFirst() bool {
-	f := c.flow
+	f := &c.flow
 	if !f.busy() {
 		return false
 	}
@@ -353,7 +387,7 @@ func (c *conn) lendToFirst() bool {
 	if len(lacking) < first.open {
 		return false
 	}
-	c.borrow(min(f.usual*rows, maxSpreadBytes))
+	c.borrow(min(c.held.usual*rows, maxSpreadBytes))
 	first.borrowed = true
 	for _, t := range lacking {
 		if t.waiting[0].writes() {
@@ -363,21 +397,20 @@ func (c *conn) lendToFirst() bool {
 		if c.done {
 			return false
 		}
-		p := c.newFlight(t, 1)
+		p := c.newFlight(t, c.nextRequest(t, 1))
 		if p.lane.held = &c.held; p.writes {
 			c.claimWrites([]*flight{p}, true)
 		}
 		p.run()
 		c.finish(p)
 	}
-	c.held.usual = 0 // The flow has it now.
 	return true
 }
 
 // listen waits in receive for input, for the end of a flight, or until a time that is not zero. It reports
 // whether input has arrived, and whether more may.
 func (c *conn) listen(until shard.Instant, receive func() error) (arrived, more bool) {
-	f, socket, began := c.flow, c.stream.socket, clock.Now()
+	f, socket, began := &c.flow, c.stream.socket, clock.Now()
 	if until != 0 {
 		_ = socket.SetReadDeadline(time.Now().Add(until.Sub(began)))
 	}
@@ -410,4 +443,34 @@ func (f *flow) setListening(on bool) bool {
 	defer f.mu.Unlock()
 	f.listening = on && len(f.finished) == 0
 	return len(f.finished) == 0
+}
+
+// noteCommit follows how long a write usually takes. A lost update does no harm.
+func (s *Server) noteCommit(took time.Duration) {
+	const weight = 8
+	if usual := s.commitTime.Load(); usual != 0 {
+		took = time.Duration(usual + (int64(took)-usual)/weight)
+	}
+	s.commitTime.Store(int64(took))
+}
+
+// runInFlow runs a command that need not hold up those behind it, and reports whether it was one.
+func (c *conn) runInFlow(cmd *handler, a args) bool {
+	if !c.flow.busy() || c.order == acrossShards {
+		return false
+	}
+	switch cmd.name {
+	case "cs.token": // It covers the commands before it.
+		a = a.clone()
+		c.push(&ticket{reply: func(*output) { cmd.run(c, a) }})
+	case "cs.resume": // It binds the commands behind it.
+		written := len(c.out.Buf)
+		cmd.run(c, a)
+		reply := slices.Clone(c.out.Buf[written:])
+		c.out.Buf = c.out.Buf[:written]
+		c.push(&ticket{reply: func(o *output) { o.Buf = append(o.Buf, reply...) }})
+	default:
+		return false
+	}
+	return true
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// A gateway keeps one rule, so that a write which was given up does not land over a later one:
+// A server keeps one rule, so that a write which was given up does not land over a later one:
 //
 //	Before a write starts, it asks the kernel which connections have hung up. Their writes to its tags,
 //	read or unread, then end before it or never start.
@@ -54,7 +54,7 @@ func appendTags(tags []tagHash, j *job) []tagHash {
 // rank numbers the hang-ups from 1. A write waits only for lower ranks than its own connection's, so no wait is circular.
 type rank uint64
 
-// leavers are a gateway's connections that have hung up, and may still write.
+// leavers are the connections that have hung up, and may still write.
 type leavers struct {
 	mu      sync.Mutex
 	hangUps *link.Watcher
@@ -74,7 +74,7 @@ type leavers struct {
 	passedTags int // Over all seats.
 }
 
-// seat is what other connections' writes know of a connection. A node's connections have the nil seat.
+// seat is what other connections' writes know of a connection.
 type seat struct {
 	of     *leavers
 	id     link.WatchID
@@ -142,7 +142,7 @@ func (v *leavers) enlist(id link.WatchID) {
 
 // hangUp is for a hang-up that the connection has seen itself. The kernel does not report those of TLS.
 func (s *seat) hangUp() {
-	if s == nil || s.left.Load() {
+	if s.left.Load() {
 		return
 	}
 	v := s.of
@@ -182,10 +182,8 @@ func (s *seat) update(change func()) {
 
 // stop says that no further write of the connection may start. It must come before the socket is closed.
 func (s *seat) stop() {
-	if s != nil {
-		s.hangUp()
-		s.update(func() { s.stopped = true })
-	}
+	s.hangUp()
+	s.update(func() { s.stopped = true })
 }
 
 func (s *seat) hasStopped() bool {
@@ -336,4 +334,15 @@ func (l *lane) releaseTags() {
 		l.seat.end(l.claim.tags)
 		l.seat.release(&l.claim)
 	}()
+}
+
+// takeSeat ends a connection whose hang-up would go unseen.
+func (c *conn) takeSeat() {
+	s := c.server
+	var err error
+	if c.seat, err = s.leavers.admit(c.stream.socket, link.WatchID(c.id)); err != nil {
+		s.opts.Logger.Warn("cannot serve a client", "error", err)
+		c.drop()
+	}
+	c.stream.seat = c.seat
 }

@@ -1,13 +1,13 @@
 package resp
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
-	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // This file lets the plain reads of a pipeline share one round of proofs, and still take
@@ -19,7 +19,8 @@ import (
 // sharedRead is the instant at which a run of linearizable reads takes effect. It ends with
 // the batch, or at any other command that touches data. The zero value has ended.
 type sharedRead struct {
-	at shard.Instant
+	at       shard.Instant
+	inputEnd offset // Only the commands that began before this had been sent by then.
 	// committed has a position for each shard that had committed by then. It is nil if
 	// no read was left that could use it.
 	committed *[]shard.Position
@@ -41,16 +42,26 @@ func (s *sharedRead) end() {
 // open reports that reads of any shards can use the instant.
 func (s *sharedRead) open() bool { return s.committed != nil && !s.pinned }
 
-// admits reports whether a read can be the next to use the instant.
-func (s *sharedRead) admits(j *job) bool {
-	return isOnlyReply(j) || s.at != 0 && (!s.pinned || j.shard == s.pinnedTo)
+// admits reports whether a read of a shard can be the next to use the instant.
+func (s *sharedRead) admits(id shard.ID) bool {
+	return s.at != 0 && (!s.pinned || id == s.pinnedTo)
+}
+
+// bind makes a lane's reads count from the instant, and marks those that may be newer.
+func (s *sharedRead) bind(l *lane, v *view) {
+	v.arrival = s.at
+	if s.committed == nil {
+		l.review = markAllRecent
+		return
+	}
+	since := (*s.committed)[l.shard]
+	l.review = func(reads []*job) { l.markRecent(l.ctx, v, reads, since) }
 }
 
 // take reports whether a read that has been answered can be the next, and if so makes it that.
-// A refusal shows nothing, so it needs no place in the order.
 func (s *sharedRead) take(j *job) bool {
-	if !s.admits(j) {
-		return j.result.refusal != nil
+	if !s.admits(j.shard) {
+		return false
 	}
 	if j.recent {
 		s.pinned, s.pinnedTo = true, j.shard
@@ -69,57 +80,7 @@ func (c *conn) beginSharedRead(withPositions bool) {
 			*s.committed = append(*s.committed, max(b.session.After(id), b.local.Applied(id)))
 		}
 	}
-	s.at = clock.Now()
-}
-
-// readInOrder runs a window of linearizable reads. Each pass answers at least its first.
-func (c *conn) readInOrder(jobs []*job) {
-	for len(jobs) > 0 {
-		if !c.shared.admits(jobs[0]) {
-			spread := slices.ContainsFunc(jobs, func(j *job) bool { return j.shard != jobs[0].shard })
-			c.beginSharedRead(c.order == acrossShards && (spread || len(c.stream.unread()) > 0))
-		}
-		if jobs = c.readOwnCopy(jobs); len(jobs) == 0 || !c.shared.admits(jobs[0]) {
-			continue
-		}
-		take := c.shared.take
-		c.courier.stands = take
-		c.readShared(jobs, (*lane).run)
-		c.courier.stands = nil
-		for len(jobs) > 0 && (jobs[0].settled(take) || jobs[0].result.refusal == errNoRoom) {
-			jobs = jobs[1:]
-		}
-	}
-}
-
-// readOwnCopy answers the first jobs from the node's own copy for as long as it can, and
-// returns the rest. It needs no goroutine for each shard, and works in the connection's
-// turn, so that a crowd of such reads does not hold up the node's writes.
-func (c *conn) readOwnCopy(jobs []*job) []*job {
-	c.view.arrival = c.shared.at
-	for _, j := range jobs {
-		if !isOnlyReply(j) {
-			c.unproved = append(c.unproved, j.shard)
-		}
-	}
-	c.awaitProofs()
-	c.turn.Begin(len(jobs) * c.commandBytes)
-	defer c.turn.End()
-	for ; len(jobs) > 0 && c.shared.admits(jobs[0]); jobs = jobs[1:] {
-		j := jobs[0]
-		if isOnlyReply(j) {
-			continue
-		}
-		c.request = wire.Request{Verb: wire.Get, Shard: j.shard, Keys: j.step.keys, Queries: j.step.queries}
-		if !c.readOwn() {
-			break
-		}
-		j.keep(nil, &result{shard: j.shard, position: c.response.Position, rows: c.response.Rows})
-		c.markRecent(jobs[:1])
-		c.shared.take(j)
-		j.conclude()
-	}
-	return jobs
+	s.inputEnd, s.at = c.stream.received, clock.Now()
 }
 
 // awaitProofs waits briefly until the copies of the unproved shards are as new as the shared instant, and empties that list.
@@ -135,32 +96,35 @@ func (c *conn) awaitProofs() {
 func (c *conn) readShared(jobs []*job, run func(*lane)) {
 	c.view.arrival = c.shared.at
 	c.runLanes(jobs, func(l *lane) {
-		l.review, l.ended = c.markRecent, (*job).propose
+		v := c.view
+		c.shared.bind(l, &v)
 		run(l)
 	})
 }
 
-// markRecent says whether the rows of some reads of one shard may have changed after the instant.
-func (c *conn) markRecent(reads []*job) {
-	if b := c.server.backend; b.gateway && c.shared.committed != nil {
-		b.markChanged(c.server.ctx, &c.view, reads, (*c.shared.committed)[reads[0].shard])
+func markAllRecent(reads []*job) {
+	for _, j := range reads {
+		j.recent = true
+	}
+}
+
+// markRecent says whether the rows of some reads of one shard may have changed after a position.
+func (b *backend) markRecent(ctx context.Context, v *view, reads []*job, since shard.Position) {
+	if b.gateway {
+		b.markChanged(ctx, v, reads, since)
 		return
 	}
 	for _, j := range reads {
-		if j.recent = c.order == acrossShards && c.shared.committed == nil; c.shared.committed == nil {
-			continue
-		}
+		j.recent = false
 		for i := range j.result.rows {
-			j.recent = j.recent || c.mayBeRecent(shard.Key{Shard: j.shard, Key: j.keys()[i]}, &j.result.rows[i], j.result.position)
+			j.recent = j.recent || b.mayBeRecent(ctx, v, shard.Key{Shard: j.shard, Key: j.keys()[i]}, &j.result.rows[i], j.result.position, since)
 		}
 	}
 }
 
-// mayBeRecent reports whether a row that was read at some position may have changed after the instant.
-func (c *conn) mayBeRecent(key shard.Key, row *shard.Row, readAt shard.Position) bool {
-	since := (*c.shared.committed)[key.Shard]
-	return row.Version > since ||
-		!row.Exists() && c.server.backend.mayHaveDeleted(c.server.ctx, &c.view, key.Key, since, &result{shard: key.Shard, position: readAt})
+// mayBeRecent reports whether a row that was read at some position may have changed after an earlier one.
+func (b *backend) mayBeRecent(ctx context.Context, v *view, key shard.Key, row *shard.Row, readAt, since shard.Position) bool {
+	return row.Version > since || !row.Exists() && b.mayHaveDeleted(ctx, v, key.Key, since, &result{shard: key.Shard, position: readAt})
 }
 
 // plainAge returns the greatest age of a read that is a Redis command.

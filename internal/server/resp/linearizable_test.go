@@ -3,6 +3,8 @@ package resp
 import (
 	"context"
 	"fmt"
+	"io"
+	"net"
 	"slices"
 	"strconv"
 	"strings"
@@ -147,12 +149,18 @@ func (r *roundCounter) Read(ctx context.Context, req *wire.Request, arrival shar
 func countRounds(t *testing.T, f *fakeCluster, waits bool, during func(*wire.Request, func()), commands ...string) (replies string, rounds int) {
 	counter := &roundCounter{fakeCluster: f, waits: waits, rounds: map[shard.Instant]bool{}, during: during}
 	s, _ := f.serve(t, Options{Local: counter})
-	c := newConn(s, nil, 1)
+	near, far := net.Pipe()
+	c := newConn(s, far, 1)
 	c.logOut()
 	c.stream.buf = []byte(strings.Join(commands, "\r\n") + "\r\n")
-	c.runBatch()
-	c.settle()
-	return strings.Join(strings.Fields(string(c.out.Buf)), " "), len(counter.rounds)
+	c.stream.received = offset(len(c.stream.buf))
+	go func() {
+		defer far.Close()
+		c.runBatch()
+		c.finishBatch()
+	}()
+	all, _ := io.ReadAll(near)
+	return strings.Join(strings.Fields(string(all)), " "), len(counter.rounds)
 }
 
 func (f *fakeCluster) apply(op shard.Op) {
@@ -169,7 +177,7 @@ func TestAPipelineOfReadsWaitsForOneRound(t *testing.T) {
 		commands = append(commands, fmt.Sprintf("GET k%d", i), fmt.Sprintf("EXISTS absent%d", i), fmt.Sprintf("MGET k%d absent%d", i, i),
 			fmt.Sprintf("CS.GET absent%d", i), fmt.Sprintf("CS.MGET 2 absent%d gone%[1]d", i))
 	}
-	commands = append(commands, slices.Repeat([]string{"GET k1", "GET k2", "GET absent"}, maxWindowRows)...)
+	commands = append(commands, slices.Repeat([]string{"GET k1", "GET k2", "GET absent"}, maxFlowRows)...)
 	var writes *sync.Map
 	otherWrites := func(req *wire.Request, read func()) {
 		if _, done := writes.LoadOrStore(req.Shard, true); !done {
@@ -180,7 +188,7 @@ func TestAPipelineOfReadsWaitsForOneRound(t *testing.T) {
 	}
 	for _, waits := range []bool{false, true} {
 		writes = new(sync.Map)
-		if replies, rounds := countRounds(t, f, waits, otherWrites, commands...); rounds != 1 || strings.Count(replies, "v") != 400+2*maxWindowRows {
+		if replies, rounds := countRounds(t, f, waits, otherWrites, commands...); rounds != 1 || strings.Count(replies, "v") != 400+2*maxFlowRows {
 			t.Errorf("%d rounds gave %.200s", rounds, replies)
 		}
 	}

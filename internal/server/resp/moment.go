@@ -32,7 +32,7 @@ type earlierPart struct {
 func (c *conn) readMoment(keys [][]byte, parts []*job) *wire.Refusal {
 	defer c.stamp()
 	began, heldBefore := clock.Now(), c.held.read
-	if s := &c.shared; s.at == 0 || s.pinned || len(parts) > 1 && s.committed == nil {
+	if s := &c.shared; s.at == 0 || s.pinned || c.commandAt >= s.inputEnd || len(parts) > 1 && s.committed == nil {
 		c.beginSharedRead(len(parts) > 1 || c.order == acrossShards && len(c.stream.unread()) > 0)
 	}
 	if c.readShared(parts, new(scale).run); !slices.ContainsFunc(parts, isRecent) {

@@ -1,14 +1,14 @@
 package resp
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-// This file keeps a connection's commands in order from one lane and one window to the next.
+// This file keeps a connection's commands in order. A shard's jobs always run one request after another. To keep
+// the order across shards too, a flow holds only commands of one shard, or only quick reads, or only linearizable reads.
+// Reads of several shards run side by side, and one that turns out to be out of order is made again.
 
 // order says how far a connection's commands take effect as they were sent.
 type order uint8
@@ -52,7 +52,7 @@ func (c *conn) lane(id shard.ID) *lane {
 		l = &lane{backend: c.server.backend, ctx: c.server.ctx, view: &c.view, held: &c.held, login: &c.login, client: &c.presence, shard: id}
 	}
 	l.jobs, l.urgent, l.beside, l.exhaustedAt, l.blocker = nil, false, false, 0, c.troubles.blocker
-	l.review, l.ended, l.until = nil, (*job).conclude, 0
+	l.review = nil
 	if c.troubles.fence.end > l.fence.end {
 		l.fence = c.troubles.fence
 	}
@@ -97,87 +97,127 @@ func (c *conn) endBatch() {
 	}
 }
 
-// runLane runs jobs of one shard.
-func (c *conn) runLane(jobs []*job, urgent bool) {
-	c.pause()
-	l := c.lane(jobs[0].shard)
-	l.urgent = urgent
-	if l.jobs = jobs; slices.ContainsFunc(jobs, isOnlyReply) {
-		l.jobs = slices.DeleteFunc(slices.Clone(jobs), isOnlyReply)
-	}
-	c.await(l.run)
-	c.remember(l)
+// mix describes the jobs that have joined a flow.
+type mix struct {
+	any   bool
+	shard shard.ID // The first one's.
+
+	spread         bool // They are of several shards.
+	writes, strict bool // Some job does, or is.
+	varied         bool // Some job is not a linearizable read.
 }
 
-func isOnlyReply(j *job) bool { return j.kind == onlyReply }
+func (m mix) with(j *job) mix {
+	if !m.any {
+		m.any, m.shard = true, j.shard
+	}
+	m.spread = m.spread || j.shard != m.shard
+	m.writes = m.writes || j.writes()
+	m.strict = m.strict || j.strict()
+	m.varied = m.varied || !j.linearizable
+	return m
+}
 
-// runLanes runs the jobs of each shard in order, and the shards side by side.
-func (c *conn) runLanes(jobs []*job, run func(*lane)) {
-	c.pause()
-	var lanes []*lane // In the order of their first replies.
-	byShard := map[shard.ID]*lane{}
-	for _, j := range jobs {
-		if isOnlyReply(j) {
+// awaitOrder returns once a job may join the flow without passing a command of another shard.
+func (c *conn) awaitOrder(j *job) {
+	m := c.flow.mix.with(j)
+	ordered := m.spread && m.varied && m.strict
+	cameLate := !m.varied && c.shared.at != 0 && c.commandAt >= c.shared.inputEnd
+	if ordered || cameLate {
+		c.settle()
+	}
+	if cameLate || c.flow.mix.with(j).varied {
+		c.shared.end()
+	}
+}
+
+// placeInOrder notes what takeInOrder must know of a flight that is about to start.
+func (c *conn) placeInOrder(p *flight) {
+	f := &c.flow
+	for i, task := range p.tasks {
+		task.of.early = f.queue[i] != task.of || i > 0 && p.tasks[i-1].of.early
+	}
+	if f.mix.varied {
+		return
+	}
+	if !c.shared.admits(p.lane.shard) {
+		c.beginSharedRead(f.mix.spread || len(c.stream.unread()) > 0)
+	}
+	c.shared.bind(&p.lane, &p.view)
+	for _, task := range p.tasks {
+		task.of.round = c.shared.at
+	}
+}
+
+// takeInOrder reports that the flow's first command, which has run, could have got its answer after all earlier ones.
+// A refusal shows nothing, so it needs no place in the order.
+func (c *conn) takeInOrder(p *ticket) bool {
+	if len(p.jobs) != 1 || p.jobs[0].result.refusal != nil {
+		return true
+	}
+	j, m := p.jobs[0], c.flow.mix
+	if !m.varied {
+		return p.round == c.shared.at && c.shared.take(j)
+	}
+	return !m.spread || !p.early || j.result.position >= c.server.backend.session.After(j.shard)
+}
+
+// readAgainInOrder follows a first command that was out of order. That one is read again, and so are those behind
+// it which would fail in the same way: the next ones of its shard, or all of a round that is over.
+func (c *conn) readAgainInOrder() {
+	f := &c.flow
+	id := f.queue[0].jobs[0].shard
+	if !f.mix.varied && !c.shared.admits(id) {
+		c.beginSharedRead(true)
+	}
+	again := map[shard.ID][]task{}
+	for _, p := range f.queue {
+		if len(p.jobs) == 0 {
 			continue
 		}
+		j := p.jobs[0]
+		if f.mix.varied && (j.shard != id || p.open > 0) {
+			break
+		}
+		if p.open == 0 && (f.mix.varied || p.round != c.shared.at) {
+			again[j.shard] = append(again[j.shard], task{j, p})
+			j.result, p.open, p.valueBytes = result{}, 1, 0
+		}
+	}
+	for _, p := range f.queue { // The tracks become ready in the order of their replies.
+		if len(p.jobs) > 0 && again[p.jobs[0].shard] != nil {
+			id := p.jobs[0].shard
+			f.putBack(f.trackOf(id), again[id])
+			delete(again, id)
+		}
+	}
+}
+
+// runLanes runs the jobs of each shard in order, and the shards side by side. The flow must be empty.
+func (c *conn) runLanes(jobs []*job, run func(*lane)) {
+	c.pause()
+	var lanes []*lane
+	byShard := map[shard.ID]*lane{}
+	for _, j := range jobs {
 		l := byShard[j.shard]
 		if l == nil {
 			l = c.lane(j.shard)
-			byShard[j.shard], lanes, l.beside = l, append(lanes, l), true
+			byShard[j.shard], lanes = l, append(lanes, l)
 		}
-		j.progress.Store(pending)
 		l.jobs = append(l.jobs, j)
 	}
-	c.await(func() { runSideBySide(lanes, run) })
+	c.await(func() {
+		var others sync.WaitGroup
+		for i, l := range lanes {
+			if i == len(lanes)-1 {
+				run(l)
+			} else {
+				others.Go(func() { run(l) })
+			}
+		}
+		others.Wait()
+	})
 	for _, l := range lanes {
 		c.remember(l)
 	}
-}
-
-func runSideBySide(lanes []*lane, run func(*lane)) {
-	var others sync.WaitGroup
-	var pooled []*lane
-	for i, l := range lanes {
-		switch {
-		case l.startPooled():
-			pooled = append(pooled, l)
-		case i == len(lanes)-1 && len(pooled) == 0: // This goroutine has no other lane to finish.
-			run(l)
-		default:
-			others.Go(func() { run(l) })
-		}
-	}
-	for _, l := range pooled {
-		if !l.finishPooled() {
-			others.Go(func() { run(l) })
-		}
-	}
-	others.Wait()
-}
-
-// readSideBySide runs the quick reads of several shards, and then repeats those that are out of order.
-func (c *conn) readSideBySide(jobs []*job) {
-	until, inOrder := clock.Now().Add(maxProvisionalTime), c.inOrder
-	c.courier.stands = inOrder
-	c.runLanes(jobs, func(l *lane) {
-		l.ended, l.until = (*job).propose, until
-		l.run()
-	})
-	c.courier.stands = nil
-	for len(jobs) > 0 && jobs[0].result.refusal != errNoRoom {
-		j, n := jobs[0], 1
-		if !j.settled(inOrder) {
-			for n < len(jobs) && jobs[n].shard == j.shard {
-				n++
-			}
-			c.runLane(jobs[:n], false)
-		}
-		jobs = jobs[n:]
-	}
-}
-
-// inOrder reports that the session, after all earlier answers, asks for no later position
-// than a read has: one that started only then could have got the same answer.
-func (c *conn) inOrder(j *job) bool {
-	return j.result.refusal != nil || j.result.position >= c.server.backend.session.After(j.shard)
 }

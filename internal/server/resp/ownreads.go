@@ -14,7 +14,7 @@ type ownRead struct {
 
 // holdOwn is holdGet for those two.
 func (c *conn) holdOwn(a args) bool {
-	if c.flow == nil || c.flow.busy() || !c.view.readOnly {
+	if !c.server.opts.Gateway || c.flow.busy() || !c.view.readOnly {
 		return false
 	}
 	var read ownRead

@@ -3,7 +3,6 @@ package resp
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -65,27 +64,7 @@ func TestUnknownPooledWriteCannotOvertakeALaterOne(t *testing.T) {
 	c.play("GET {a}:2 => 'new'")
 }
 
-func TestCrowdsEntryWaitsForAPlaceButNotForLong(t *testing.T) {
-	f := newFake()
-	s, _ := f.serve(t, Options{})
-	b, p := s.backend, &s.backend.pools[shardOfA]
-	b.crowded.Add(1)
-	for range poolPlaces {
-		p.places <- struct{}{} // Entries that never end.
-	}
-	set := []*job{{step: step{ops: put([]byte("a"), nil)}}}
-	w, began := p.join(&lane{}, set).pooledWrite, time.Now()
-	b.sendPooled(t.Context(), shardOfA, w)
-	if waited := time.Since(began); waited < maxPlaceWait || w.result.refusal != nil || len(p.places) != poolPlaces {
-		t.Errorf("it waited %v, got %v, and left %d places taken", waited, w.result.refusal, len(p.places))
-	}
-	<-p.places
-	if b.sendPooled(t.Context(), shardOfA, p.join(&lane{}, set).pooledWrite); len(p.places) != poolPlaces-1 {
-		t.Error("an entry kept its place")
-	}
-}
-
-func TestFailedWriteFailsNoOtherOfAWindowOverManyShards(t *testing.T) {
+func TestFailedWriteFailsNoOtherOfAPipelineOverManyShards(t *testing.T) {
 	c := newFake().connect(t)
 	c.play("CS.ORDER SHARD => +OK\nSET {a}:text x => +OK")
 	c.playAtOnce("INCR a => :1\nINCR b => :1\nINCR {a}:text => -ERR value is not an integer...\nINCR a => :2\nINCR b => :2")

@@ -20,12 +20,12 @@ const (
 	swampedBytes = 4 << 20
 )
 
-var errUnproven = wire.Refuse(wire.Overloaded, "not attempted, because a later write has gone ahead, and the gateway has no room to read on and see whether this client still waits")
+var errUnproven = wire.Refuse(wire.Overloaded, "not attempted, because a later write has gone ahead, and the server has no room to read on and see whether this client still waits")
 
 // claimWrites takes new flights of writes, and returns those that may now run, earlier ones included. The others
 // stay in flow.unproven until a reply is at hand. With insist, or if no other flight could bring a reply, none stays.
 func (c *conn) claimWrites(flights []*flight, insist bool) []*flight {
-	f := c.flow
+	f := &c.flow
 	tried := len(f.unproven) > 0
 	if needProof := len(flights) > 0 && c.seat.claim(flights); !needProof && !tried {
 		return flights
@@ -46,7 +46,7 @@ func (c *conn) claimWrites(flights []*flight, insist bool) []*flight {
 
 // proveBeforeReplies comes before a write that may block for long. Other connections may be waiting for the unproven flights.
 func (c *conn) proveBeforeReplies() {
-	if c.flow != nil && len(c.flow.unproven) > 0 && len(c.out.Buf) > 0 {
+	if len(c.flow.unproven) > 0 && len(c.out.Buf) > 0 {
 		c.startWrites(nil, true)
 	}
 }
@@ -103,12 +103,12 @@ func (c *conn) sendOneByte() bool {
 	return true
 }
 
-// write sends replies. A gateway's connection that is swamped keeps their last byte for sendOneByte, or until the next reply.
+// write sends replies. A connection that is swamped keeps their last byte for sendOneByte, or until the next reply.
 func (s *stream) write(replies []byte) error {
 	if len(s.kept) > 0 {
 		replies, s.kept = append(s.kept, replies...), nil
 	}
-	if last := len(replies) - 1; s.seat != nil && last >= 0 && s.swamped() {
+	if last := len(replies) - 1; last >= 0 && s.swamped() {
 		replies, s.kept = replies[:last], []byte{replies[last]}
 	}
 	return s.send(replies)
@@ -125,11 +125,8 @@ func (s *stream) swamped() bool {
 	return !s.ended && (s.backlog.size() >= swampedBytes || !s.hasBacklogRoom() && link.Unread(s.socket) >= backedUpBytes)
 }
 
-// readSocket is the only reader of the socket. It tells a gateway's seat when the input is backed up.
+// readSocket is the only reader of the socket. It tells the seat when the input is backed up.
 func (s *stream) readSocket(p []byte) (int, error) {
-	if s.seat == nil {
-		return s.socket.Read(p)
-	}
 	if s.run >= backedUpBytes && !s.seat.backedUp.Load() {
 		s.run = 0
 	}

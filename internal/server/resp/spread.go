@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -36,7 +37,7 @@ func (c *conn) answerSpread(keys [][]byte, options readOptions, reply func(*outp
 	}
 }
 
-// readSpread settles the window, reads each shard's keys at one position, and
+// readSpread settles the flow, reads each shard's keys at one position, and
 // returns a result with one row for each key. Shards that have to wait do so
 // side by side.
 func (c *conn) readSpread(keys [][]byte, options readOptions) ([]result, *wire.Refusal) {
@@ -158,4 +159,75 @@ func (j *job) keep(_ *output, r *result) {
 	for i, row := range r.rows {
 		j.result.rows[i] = shard.Row{Value: append([]byte(nil), row.Value...), Version: row.Version, ExpiresAt: row.ExpiresAt, Type: row.Type}
 	}
+}
+
+// spreadInFlow starts a read of keys in any shards, unless it must take a turn of its own, and reports whether it did.
+func (c *conn) spreadInFlow(keys [][]byte, options readOptions, reply func(*output, []result)) bool {
+	if c.order == acrossShards || options.shared {
+		return false
+	}
+	jobs, owners, bad := c.planSpread(keys, options)
+	if bad != nil {
+		c.fail(bad)
+		return true
+	}
+	c.push(&ticket{jobs: jobs, reply: func(o *output) {
+		if found, bad := dealRows(jobs, owners); bad != nil {
+			o.refusal(bad)
+		} else {
+			reply(o, found)
+		}
+	}})
+	return true
+}
+
+// startSpreadDelete deletes keys of several shards, with one write for each shard.
+func (c *conn) startSpreadDelete(ops []shard.Op) {
+	if len(ops) > shard.MaxBatchKeys {
+		c.fail(errManyKeys(len(ops)))
+		return
+	}
+	shards, byShard := c.server.opts.Shards, map[shard.ID]*job{}
+	var jobs []*job
+	for _, op := range ops {
+		id := op.Shard(shards)
+		if byShard[id] == nil {
+			byShard[id] = &job{kind: plainWrite, shard: id}
+			jobs = append(jobs, byShard[id])
+		}
+		byShard[id].step.ops = append(byShard[id].step.ops, op)
+	}
+	for _, j := range jobs {
+		if bad := j.step.check(j.shard, shards); bad != nil {
+			c.fail(bad)
+			return
+		}
+	}
+	if c.order == acrossShards {
+		c.settle()
+		defer c.settle()
+	}
+	c.push(&ticket{jobs: jobs, reply: func(o *output) { replyDeleted(o, jobs) }})
+}
+
+// onlyDeletes reports that the step is that of DEL or UNLINK.
+func (s *step) onlyDeletes() bool {
+	return len(s.keys) == 0 && !slices.ContainsFunc(s.ops, func(op shard.Op) bool { return op.Kind != shard.OpDelete })
+}
+
+// replyDeleted gives an error that promises that nothing was written only if that holds in every shard.
+func replyDeleted(o *output, jobs []*job) {
+	var all result
+	wrote := false
+	for _, j := range jobs {
+		r := &j.result
+		if all.numbers = append(all.numbers, r.numbers...); all.refusal == nil {
+			all.refusal = r.refusal
+		}
+		wrote = wrote || r.refusal == nil || r.refusal.Code == wire.Unknown
+	}
+	if all.refusal != nil && wrote {
+		all.refusal = wire.Refuse(wire.Unknown, "only some of the keys may have been deleted: %s", all.refusal.Reason)
+	}
+	(&step{planned: command.ReplySum}).answer(o, &all)
 }

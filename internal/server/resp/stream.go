@@ -39,9 +39,8 @@ type stream struct {
 	backlog       spool         // The rescuer's, while there is one.
 	serverBacklog *atomic.Int64 // Bytes in all backlogs.
 	toldOfStalls  bool          // The socket calls watchWrite, and only for a write that waits.
-	gathering     *gathering    // Or nil.
 
-	// These are for a gateway: see proof.go.
+	// These are for proof.go.
 	seat  *seat
 	run   int    // Bytes read since a read last emptied the socket.
 	ended bool   // A read has met the end of the input.
@@ -124,10 +123,6 @@ func (s *stream) sendSpooled() error {
 }
 
 func (s *stream) send(replies []byte) error {
-	if g := s.gathering; g != nil { // The rescuer takes its place.
-		s.stopGathering()
-		defer s.gatherFrom(g.from, g.limit)
-	}
 	s.mu.Lock()
 	s.writing = true
 	if s.mu.Unlock(); !s.toldOfStalls {
@@ -216,37 +211,6 @@ func (s *stream) gather(span time.Duration, limit int) bool {
 	}
 	time.Sleep(time.Until(end))
 	return false
-}
-
-// gathering is a goroutine that moves input to the backlog from some time on.
-type gathering struct {
-	from    time.Time
-	limit   int
-	timer   *time.Timer
-	stopped chan struct{}
-}
-
-// gatherFrom starts to move input to the backlog at a time, up to limit. Until stopGathering
-// has returned, the caller may only write, and use what is unread.
-func (s *stream) gatherFrom(from time.Time, limit int) {
-	stopped := make(chan struct{})
-	s.gathering = &gathering{from: from, limit: limit, stopped: stopped, timer: time.AfterFunc(time.Until(from), func() {
-		defer close(stopped)
-		for chunk := make([]byte, spoolChunkBytes); s.backlog.size() < limit && s.hasBacklogRoom(); {
-			if s.readAhead(chunk) != nil {
-				return
-			}
-		}
-	})}
-}
-
-func (s *stream) stopGathering() {
-	if g := s.gathering; g != nil && !g.timer.Stop() {
-		interruptRead(s.socket)
-		<-g.stopped
-		_ = s.socket.SetReadDeadline(time.Time{})
-	}
-	s.gathering = nil
 }
 
 // arrives reports whether there is more input within a time, and keeps it for fill.

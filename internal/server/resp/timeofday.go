@@ -56,7 +56,7 @@ func (s *Server) doubtsTime() bool { return s.opts.DoubtsTime != nil && s.opts.D
 // arrived together share it.
 func (c *conn) awaitSighting() {
 	await := c.server.opts.AwaitSighting
-	if c.sighted == c.view.arrival || c.request.MaxAge == 0 || await == nil || len(c.window.jobs) > 0 {
+	if c.sighted == c.view.arrival || c.request.MaxAge == 0 || await == nil || c.flow.busy() {
 		return
 	}
 	c.turn.End()

@@ -30,7 +30,6 @@ type patience struct {
 	overdue  bool   // It had waited for longGap by then. Over TLS its last bytes come with the hang-up.
 	unclear  bool   // It came with the end of TLS, and perhaps long after the last command.
 	halted   bool   // A gateway has not repeated the present request, because of its hang-up.
-	yielded  bool   // Some lane has left jobs for another pass.
 	lateEnd  offset // The commands before this have waited while a request took nearly all its time.
 
 	heardAt            shard.Instant // When the last bytes before its hang-up came, at the earliest.
@@ -154,17 +153,6 @@ func (p *presence) needsProbe() bool {
 	}
 	caller, quit := p.ask()
 	return !quit && !caller.Full && (caller.Gone || link.Prompt(p.socket) > 0)
-}
-
-// yield reports that a lane should leave its other jobs until the replies so far have been sent.
-func (p *presence) yield() bool {
-	if !p.needsProbe() {
-		return false
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.yielded = true
-	return true
 }
 
 // probe sends the finished replies, and after a hang-up waits once for the reset that they may draw.

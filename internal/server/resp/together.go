@@ -18,7 +18,7 @@ var errReadInDoubt = wire.Refuse(wire.Unavailable, "not read, because the writes
 // interleaved returns how many of the first jobs can share an entry, or zero if that is
 // not worth it. A conflict wastes a round trip, so it must save two, or one for which
 // other lanes would wait as well.
-func (l *lane) interleaved(jobs []*job) (n int) {
+func interleaved(jobs []*job, besideOthers bool) (n int) {
 	if !slices.ContainsFunc(jobs[:min(len(jobs), shard.MaxBatchKeys)], func(j *job) bool { return j.kind != jobs[0].kind }) {
 		return 0
 	}
@@ -45,7 +45,7 @@ func (l *lane) interleaved(jobs []*job) (n int) {
 		}
 		n++
 	}
-	if changes == 0 || changes == 1 && !l.beside {
+	if changes == 0 || changes == 1 && !besideOthers {
 		return 0
 	}
 	return n

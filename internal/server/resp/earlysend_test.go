@@ -82,7 +82,7 @@ func TestAFinishedReplyLeavesWhateverFollowsIt(t *testing.T) {
 // Each read makes those before it look overtaken, so none stands until it is repeated in its turn.
 func TestQuickReadsOfBusyShardsAreAnsweredAsTheyGo(t *testing.T) {
 	t.Parallel()
-	const each = maxWindowRows/4 - 1
+	const each = maxFlowRows/4 - 1
 	f := newFake()
 	var reads atomic.Int32
 	var heard atomic.Bool
