@@ -2,6 +2,7 @@ package main
 
 import (
 	"math/rand/v2"
+	"strconv"
 
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/lab/respclient"
@@ -35,8 +36,13 @@ func (q question) saw(g *ledger, i int, value []byte) { g.saw(q.keys[min(i, len(
 
 func (q question) end(g *ledger, values int, err error) {
 	want := len(q.keys)
-	if q.verb == getPage {
+	switch q.verb {
+	case getPage, getNewest:
 		want = fanKeys
+	case getHash:
+		want = profileFields
+	case getOrSet:
+		want = 0
 	}
 	if err == nil && values != want {
 		g.fail("%s of %s: %d values, not %d", q.verb, q.keys[0], values, want)
@@ -105,8 +111,17 @@ func (a *respAsker) Close() error {
 }
 
 func (a *respAsker) ask(v verb, rng *rand.Rand, done func(error)) {
+	if v == getOrSet && rng.IntN(readsPerWrite+1) > 0 {
+		v = getOne
+	}
 	q := a.data.draw(v, rng, done)
 	switch v {
+	case getOrSet:
+		a.queue("SET", q.keys[0], newValue(q.keys[0], valueBytes))
+	case getHash:
+		a.queue("HGETALL", q.keys[0])
+	case getNewest:
+		a.queue("ZREVRANGE", q.keys[0], "0", strconv.Itoa(fanKeys-1))
 	case getMany:
 		a.queue(append([]string{"MGET"}, q.keys...)...)
 	case getPage:
@@ -128,7 +143,7 @@ func (a *respAsker) receive(q question) (values int, _ error) {
 			return values, refusal(reply.Text)
 		case reply.Kind == respclient.Array:
 			left += reply.Number
-		case len(reply.Text) >= rowBytes:
+		case len(reply.Text) >= fieldBytes:
 			q.saw(a.ledger, values, reply.Text)
 			values++
 		}

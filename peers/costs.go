@@ -39,7 +39,26 @@ const (
 	getLarge verb = "large"
 	getMany  verb = "mget"
 	getPage  verb = "page"
+
+	// Only Redis clients make these.
+	getHash   verb = "hash"
+	getNewest verb = "newest"
+	getOrSet  verb = "mixed"
 )
+
+// readsPerWrite is the proportion of getOrSet.
+const readsPerWrite = 7
+
+// isSingle reports that the answer is about one row, where the other verbs' have many or a large one.
+func (v verb) isSingle() bool { return v == getOne || v == getHash || v == getOrSet }
+
+// suits reports whether a client can make such a request. A cluster client would split an MGET.
+func (v verb) suits(w way) bool {
+	if w == byGo || w == byGatewayGo {
+		return v != getHash && v != getNewest && v != getOrSet
+	}
+	return w != byClusterPort || v != getMany
+}
 
 // way is the interface and port that a client uses.
 type way string
@@ -61,7 +80,7 @@ type traffic struct {
 	rate        float64 // Of an open loop: single reads a second, over all connections.
 }
 
-var traffics = []traffic{{"pipelined", 8, 32, 0}, {"thin", 1000, 0, 5000}, {"lone", 1, 1, 0}}
+var traffics = []traffic{{"pipelined", 8, 32, 0}, {"many", 64, 32, 0}, {"crowd", 240, 32, 0}, {"thin", 1000, 0, 5000}, {"lone", 1, 1, 0}}
 
 // reading is one row of the table.
 type reading struct {
@@ -76,12 +95,12 @@ func (r reading) String() string { return fmt.Sprint(r.name, "/", r.way, "/", r.
 func readings(wanted *regexp.Regexp) (all []reading) {
 	for _, t := range traffics {
 		for _, w := range []way{byGo, byQuickRedis, byRedis, byClusterPort, byGatewayGo, byGatewayRedis} {
-			for _, v := range []verb{getOne, getLarge, getMany, getPage} {
+			for _, v := range []verb{getOne, getLarge, getMany, getPage, getHash, getNewest, getOrSet} {
 				r := reading{t, w, v}
-				if v != getOne {
+				if !v.isSingle() {
 					r.depth, r.rate = (t.depth+7)/8, t.rate/5
 				}
-				if wanted.MatchString(r.String()) && (w != byClusterPort || v != getMany) { // A cluster client splits an MGET.
+				if wanted.MatchString(r.String()) && v.suits(w) {
 					all = append(all, r)
 				}
 			}
@@ -100,6 +119,8 @@ type asker interface {
 // costed is a running system, as this case sees it.
 type costed interface {
 	dial(ctx context.Context, w way, g *ledger) (asker, error)
+	// dialWriter returns a Redis connection for writes. In Cascade it is not to a process that the readers talk to.
+	dialWriter() (*respConn, error)
 	// pids returns the process that the clients talk to, and all others.
 	pids(w way) (server int, others []int)
 }
@@ -146,7 +167,7 @@ func (l *lab) compareCosts(ctx context.Context) error {
 
 func costLine(r reading, e entrant, runs []figures) string {
 	line := fmt.Sprintf("%-30v %-18v", r, e)
-	for _, name := range []figure{timesValkey, serverMicros, othersMicros, clientMicros, readP50, readP99} {
+	for _, name := range []figure{timesValkey, serverMicros, othersMicros, clientMicros, readsPerSecond, readP50, readP99} {
 		var values []float64
 		for _, run := range runs {
 			values = append(values, run[name])
@@ -183,6 +204,10 @@ func (l *lab) cost(ctx context.Context, system costed, r reading, run int) (resu
 		})
 	}
 	var load sync.WaitGroup
+	var unwritten error
+	if l.Beside > 0 {
+		load.Go(func() { unwritten = l.writeBeside(system, r.verb, l.newRand(run, -1), g, w.to) })
+	}
 	if r.rate > 0 {
 		load.Go(func() { askAtRandom(clients, r.rate, l.newRand(run, 0), g, w.to, ask) })
 	}
@@ -209,7 +234,7 @@ func (l *lab) cost(ctx context.Context, system costed, r reading, run int) (resu
 	if sum.Failed > 0 {
 		outcome.Failure = fmt.Sprintf("%d reads failed: %v", sum.Failed, failure)
 	}
-	return outcome, ctx.Err()
+	return outcome, errors.Join(unwritten, ctx.Err())
 }
 
 func (l *lab) dialAskers(ctx context.Context, clients []asker, v verb, dial func() (asker, error)) error {
@@ -233,6 +258,28 @@ func (l *lab) dialAskers(ctx context.Context, clients []asker, v verb, dial func
 		if err := all.Wait(); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// writeBeside changes the keys that a verb reads, as unevenly as they are read, at the rate of --beside.
+func (l *lab) writeBeside(system costed, v verb, rng *rand.Rand, g *ledger, end time.Duration) error {
+	const period = 5 * time.Millisecond
+	conn, err := system.dialWriter()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	data, began := newCostData(l.keys), g.now()
+	for written := 0; g.now() < end; time.Sleep(period) {
+		due := int((g.now()-began).Seconds()*float64(l.Beside)) - written
+		for range due {
+			conn.queue(data.change(v, rng)...)
+		}
+		if err := conn.await(due); err != nil {
+			return err
+		}
+		written += due
 	}
 	return nil
 }

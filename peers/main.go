@@ -63,6 +63,8 @@ type options struct {
 	ServerCPUs    cpuSet        `json:"server_cpus"`
 	GeneratorCPUs cpuSet        `json:"generator_cpus"`
 	Secure        bool          `json:"secure"`
+	Cores         int           `json:"cores"`
+	Beside        int           `json:"beside"`
 
 	readings *regexp.Regexp
 	rivals   []string
@@ -106,6 +108,8 @@ func parse(args []string, usage io.Writer) (options, error) {
 	f.StringVar(&o.binary, "cascade", "", "a cascade binary to use instead of building one")
 	f.TextVar(o.readings, "readings", o.readings, "in costs and collections, a regular expression for the rows to measure, such as thin/go/")
 	f.BoolVar(&o.Secure, "secure", false, "in costs and the cases of writers, use TLS for Cascade and Valkey")
+	f.IntVar(&o.Cores, "cores", 1, "in costs, the cores of the server that clients talk to; Valkey gets as many I/O threads")
+	f.IntVar(&o.Beside, "beside", 0, "in costs, writes a second to the keys that are being read")
 	f.Func("rival", "in costs, a further cascade binary that takes turns with the first; may be repeated", func(path string) (err error) {
 		path, err = filepath.Abs(path)
 		o.rivals = append(o.rivals, path)
@@ -147,6 +151,8 @@ func (o *options) check() error {
 		return fmt.Errorf("--clients must be from 0 to %d", maxClients)
 	case o.Writers < 0 || o.Writers > maxWriters:
 		return fmt.Errorf("--writers must be from 1 to %d", maxWriters)
+	case o.Cores < 1 || o.Beside < 0:
+		return errors.New("--cores must be at least 1, and --beside must not be negative")
 	case len(o.rivals) > maxRivals:
 		return fmt.Errorf("--rival may be given %d times at most", maxRivals)
 	case o.basePort < 1024 || o.basePort+portsUsed > 65536:

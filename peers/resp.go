@@ -115,3 +115,12 @@ func (p *respPipeline) receive() {
 		taken = taken[1:]
 	}
 }
+
+// await sends the commands that are queued, and takes so many replies.
+func (c *respConn) await(replies int) error {
+	err := c.flush()
+	for ; replies > 0 && err == nil; replies-- {
+		_, err = readReply(c.replies)
+	}
+	return err
+}
