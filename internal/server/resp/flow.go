@@ -28,6 +28,10 @@ const (
 	// freeJobs is how many a connection may have however crowded the server is.
 	freeJobs = 8
 
+	// settleGrace is how long a connection that waits for its flow leaves its socket alone. An ordered
+	// pipeline waits after every few commands, and would otherwise pay two system calls for each wait.
+	settleGrace = 20 * time.Millisecond
+
 	// A shard's writes that miss a request wait for its commit. So where that takes long, or more input is
 	// at hand, writes start once the client has been quiet for a fiftieth of a commit, or after a tenth of one.
 	quietShare, gatherShare = 50, 10
@@ -133,7 +137,7 @@ func (c *conn) push(p *ticket) {
 	f.queue, f.commandBytes = append(f.queue, p), f.commandBytes+p.commandBytes
 	if !c.flowHasRoom(1) {
 		const hysteresis = 2 // Otherwise each request would carry one command.
-		c.runFlowUntil(func() bool { return c.flowHasRoom(hysteresis) })
+		c.runFlowUntil(func() bool { return c.flowHasRoom(hysteresis) }, 0)
 	}
 }
 
@@ -173,14 +177,14 @@ func (c *conn) flowHasRoom(parts int) bool {
 // settle finishes the flow's commands, and writes their replies.
 func (c *conn) settle() {
 	if c.flow.busy() {
-		c.runFlowUntil(func() bool { return false })
+		c.runFlowUntil(func() bool { return false }, c.sentAt.Add(settleGrace))
 		c.stamp()
 	}
 }
 
 // runFlowUntil starts no further command, and returns once the flow is empty or enough is true.
-// Meanwhile it reads ahead, for a hang-up.
-func (c *conn) runFlowUntil(enough func() bool) {
+// From graceEnd on, it sends the replies that are finished, and reads ahead for a hang-up.
+func (c *conn) runFlowUntil(enough func() bool, graceEnd shard.Instant) {
 	f, s, more := &c.flow, &c.stream, true
 	chunk := sync.OnceValue(func() []byte { return make([]byte, spoolChunkBytes) })
 	f.ranOut = false
@@ -191,12 +195,31 @@ func (c *conn) runFlowUntil(enough func() bool) {
 			return
 		}
 		c.pause()
+		if f.awaitNews(graceEnd) {
+			continue
+		}
 		c.sendReplies()
 		if more && !c.done && !f.farewell.seen && s.backlog.size() < afterGap.bytes && s.hasBacklogRoom() {
 			_, more = c.listen(0, func() error { return s.readAhead(chunk()) })
 		} else {
 			<-f.news
 		}
+	}
+}
+
+// awaitNews reports that a flight may have ended before a time.
+func (f *flow) awaitNews(until shard.Instant) bool {
+	left := until.Sub(clock.Now())
+	if left <= 0 {
+		return false
+	}
+	timer := time.NewTimer(left)
+	defer timer.Stop()
+	select {
+	case <-f.news:
+		return true
+	case <-timer.C:
+		return false
 	}
 }
 
