@@ -101,6 +101,8 @@ func (b *benchFlags) addLoadFlags(cmd *cobra.Command) {
 	f.IntVar(&o.Writers, "writers", 0, "closed-loop writers; --writes and --reads then default to 0")
 	f.IntVar(&o.Readers, "readers", 0, "closed-loop readers; --writes and --reads then default to 0")
 	f.IntVar(&o.Clients, "clients", 0, "a crowd of this many independent clients makes all writes and a fifth of the reads")
+	f.BoolVar(&o.CrowdOnly, "crowd-only", false, "the crowd makes the other reads too")
+	f.Float64Var(&o.Pooled, "pooled", 0, "this `share` of the crowd's requests, such as 0.99, skips the hop to its gateway; the crowd then makes all reads")
 	f.StringSliceVar(&o.Gateways, "via", nil, "with --addr, the crowd goes through the gateways at these `addresses`")
 	f.BoolVar(&o.FromHome, "from-home", false, "give each user a home's tag, and write from that region (default: on with --homes)")
 	f.Float64Var(&o.AwayShare, "away-share", bench.DefaultAwayShare, "with --from-home: the `share` of writes that go to other regions' users")
@@ -157,6 +159,8 @@ func (b *benchFlags) check(cmd *cobra.Command) error {
 		return fmt.Errorf("--gateways must be at least 0, not %d", b.shape.GatewaysPerRegion)
 	case b.shape.GatewaysPerRegion > 0 && b.load.Clients == 0:
 		return errors.New("--gateways needs --clients")
+	case b.load.Pooled > 0 && b.shape.GatewaysPerRegion == 0 && !given("via"):
+		return errors.New("--pooled needs --gateways or --via, for the requests that take the real hop")
 	case given("via") && b.addr == "":
 		return errors.New("--via needs --addr; for a cluster that bench starts itself, use --gateways")
 	case b.hold < 0:

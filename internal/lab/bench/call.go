@@ -68,6 +68,8 @@ type source struct {
 	loop *closedLoop
 	due  time.Duration // When the next request is scheduled to start.
 	aim
+	pooled bool   // The next request of the crowd starts in a stand-in.
+	onBeat bool   // It wakes once a beat, and draws only such reads.
 	author author // Of the next write, in a load from homes.
 	keys   [][]byte
 	req    wire.Request
@@ -113,6 +115,9 @@ func (s *source) thinClient(c *call, share float64) bool {
 		c.client = pick(s.rng, s.clients)
 	case crowd != nil && s.rng.Float64() < share:
 		c.client = crowd.draw(s.rng, s.due)
+		if s.pooled {
+			c.client = c.client.pooled
+		}
 	default:
 		return false
 	}
@@ -207,6 +212,11 @@ func (s *source) open(c *call) {
 // Receive checks and records the end of a call.
 func (c *call) Receive(r *route.Result) {
 	now := c.load.now()
+	if g := c.client.standIn; g != nil && r.Err == nil {
+		g.session.Observe(r.Shard, r.Response.Position)
+	} else if c.client.pooled != nil {
+		c.period.recordHop(c.verb, r.Err, now-c.due, len(c.items))
+	}
 	if c.verb == wire.Change {
 		c.endWrite(r, now)
 	} else {

@@ -37,6 +37,10 @@ type client struct {
 	own *session
 	// bare says that its pages have no versions, and its failed conditions no position.
 	bare bool
+
+	// pooled is the same thin client, on its way through a stand-in. It is nil unless the crowd is pooled.
+	pooled  *client
+	standIn *standIn // That way, or nil.
 }
 
 func (l *Load) newThinClient(number int, region shard.Region) *client {
@@ -85,6 +89,9 @@ func (l *Load) gather(ctx context.Context) error {
 	}
 	if err := dialling.Wait(); err != nil {
 		return fmt.Errorf("connecting %d clients: %w", l.opts.Clients, err)
+	}
+	if l.opts.Pooled > 0 {
+		l.poolCrowd()
 	}
 	l.crowd.keep(l.nodes)
 	l.opts.Say("dialled %d clients", l.opts.Clients)

@@ -35,6 +35,7 @@ type Figures struct {
 	WriteExcess Spread            `json:"write_excess"`               // Latency less the round trips to the primary and within the sync set.
 	NearExcess  Spread            `json:"near_write_excess,omitzero"` // That of the writers in the primary's region.
 	ByRegion    []RegionWrites    `json:"writes_by_region,omitempty"`
+	Hop         Hop               `json:"hop,omitzero"`
 	WriteGap    Millis            `json:"write_gap_ms"`
 	Lag         Lag               `json:"lag"`
 	AffectedLag Lag               `json:"affected_lag,omitzero"`

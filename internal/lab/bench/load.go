@@ -17,8 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -41,8 +39,10 @@ type Load struct {
 	observer *route.Router // For surveys, so that they queue behind no load.
 	scout    *route.Router // Follows the whole layout. It may be the observer.
 	readers  map[shard.NodeID]*reader
+	unpinned *reader // For the groups in which a part has no node of its own. Nil for a whole load.
 	writers  map[shard.Region]*busy
-	crowd    *crowd    // Nil without one.
+	crowd    *crowd // Nil without one.
+	pool     pool
 	redis    []*client // Those of a burst through RESP.
 	pinged   []net.Conn
 	workload workload
@@ -51,7 +51,6 @@ type Load struct {
 	samples  []item           // By shard: a key that holds a value, if it has any.
 	seeded   []shard.Position // By shard: where the preload ended.
 	gaps     []gapMeter       // For periods that follow each other through a fault. Nil if each has its own.
-	pace     *rate.Limiter    // Of the preload.
 	inGroup  []uint16         // By shard: its place among those of its group.
 	streams  atomic.Uint64
 
@@ -64,6 +63,7 @@ type Load struct {
 
 	mu     sync.Mutex
 	latest *survey.Survey
+	others *survey.Survey // Of a node in each group that has none of the scope's.
 	absent []shard.NodeID
 	// followsSince has the nodes that are read from, and when each was first seen in that role.
 	followsSince map[shard.NodeID]time.Duration
@@ -108,8 +108,9 @@ func newLoad(scout, observer *route.Router, own scope, opts Options) *Load {
 		readers: map[shard.NodeID]*reader{}, writers: map[shard.Region]*busy{},
 		samples: make([]item, layout.Shards()), seeded: make([]shard.Position, layout.Shards()),
 	}
-	l.lag.load, l.pace = l, rate.NewLimiter(rate.Inf, batchBytes)
+	l.lag.load = l
 	l.open, l.hangUp = context.WithCancel(context.Background())
+	l.others = survey.New(layout)
 	l.current.Store(layout)
 	l.present.Store(&l.nodes)
 	counted := make([]uint16, len(layout.Groups))
@@ -119,13 +120,15 @@ func newLoad(scout, observer *route.Router, own scope, opts Options) *Load {
 	}
 	if own.region != "" {
 		l.gaps = make([]gapMeter, layout.Shards())
-		l.pace.SetLimit(rate.Limit(storeRate * len(own.nodes)))
 	}
 	for i, node := range own.nodes {
 		l.readers[node.ID] = newReader(layout, node, i, opts.Credentials)
 		if l.writers[node.Region] == nil {
 			l.writers[node.Region] = newBusy(layout, i, route.Options{Region: node.Region, Credentials: opts.Credentials})
 		}
+	}
+	if own.region != "" {
+		l.unpinned = &reader{busy: l.writers[own.region]}
 	}
 	if opts.Workload == Murmur {
 		m := newMurmur(opts, own)
@@ -163,6 +166,7 @@ func (l *Load) prepare(ctx context.Context) error {
 	if err := l.opts.checkHomes(l.layout); err != nil {
 		return err
 	}
+	l.surveyOthers(ctx)
 	first := l.Survey(ctx)
 	var up []shard.NodeID
 	for _, node := range l.nodes {
@@ -211,7 +215,7 @@ func (l *Load) every(ctx context.Context, chore func()) {
 }
 
 func (l *Load) moveSessions(rng *rand.Rand) {
-	if l.opts.Workload != Murmur {
+	if l.opts.Workload != Murmur || l.opts.Pooled > 0 {
 		return
 	}
 	swaps := movingShare * upkeepGap.Seconds() * float64(sessionsPerReader*len(l.readers)) / 2
@@ -228,6 +232,7 @@ func (l *Load) followPrimaries(ctx context.Context) {
 	}
 	found := l.observer.Do(ctx, &wire.Request{Verb: wire.Locate, Shard: *id}, route.Plan{Timeout: time.Second})
 	if config := found.Response.Config; found.Err != nil || config.Epoch == 0 || config.Primary().Node != l.view(*id).primary {
+		l.surveyOthers(ctx)
 		l.survey(ctx, l.period.Load().focus.Excused) // Waiting for a victim would keep the writers in the wrong region.
 		l.lag.calibrate(ctx, *l.topology.Load())
 	}
@@ -257,6 +262,20 @@ func (l *Load) survey(ctx context.Context, except []shard.NodeID) *survey.Survey
 	return s
 }
 
+// surveyOthers learns the sync sets that none of the scope's nodes knows.
+func (l *Load) surveyOthers(ctx context.Context) {
+	var asked []shard.NodeID
+	for _, g := range l.layout.Groups {
+		if len(g.Nodes) > 0 && !slices.ContainsFunc(g.Nodes, func(n shard.NodeID) bool { return l.readers[n] != nil }) {
+			asked = append(asked, g.Nodes[rand.N(len(g.Nodes))])
+		}
+	}
+	others := survey.Ask(ctx, l.observer, asked)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.others = others
+}
+
 // SetAbsent stops the readers that are pinned to these nodes, and the crowd of a region
 // that has no others, as when that region is lost. A later call replaces the list.
 func (l *Load) SetAbsent(nodes []shard.NodeID) {
@@ -282,6 +301,9 @@ func (l *Load) aim() {
 	// would go on sparing it.
 	for _, id := range l.shards {
 		for _, r := range t[id].readers {
+			if r == l.unpinned {
+				continue
+			}
 			l.followsSince[r.node.ID] = cmp.Or(before[r.node.ID], now)
 			if slices.Contains(l.layout.Homes[id].Members, r.node.ID) {
 				plan := route.Plan{Node: r.node.ID, Timeout: readTimeout}
@@ -316,6 +338,9 @@ func (l *Load) Close() {
 	}
 	for _, w := range l.writers {
 		w.router.Close()
+	}
+	for _, g := range l.pool.all {
+		g.router.Close()
 	}
 	if l.hangUp(); l.crowd != nil {
 		for _, p := range l.crowd.programs {

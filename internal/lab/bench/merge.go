@@ -47,14 +47,17 @@ type total struct {
 
 func (t *total) add(i *interval, excused []string) {
 	if t.generators++; t.generators == 1 {
-		t.Stage, t.From, t.To, t.LeastReads = i.Stage, i.From, i.To, i.LeastReads
+		t.Stage, t.From, t.To = i.Stage, i.From, i.To
+	}
+	if t.Followers == 0 || i.Followers > 0 && i.LeastReads < t.LeastReads {
+		t.LeastReads = i.LeastReads
 	}
 	t.Sums.add(&i.Sums, excused)
 	answered, more := uint64(t.Nodes-t.Servers.Silent), uint64(i.Nodes-i.Servers.Silent)
 	t.Servers.MeanMemory = (t.Servers.MeanMemory*answered + i.Servers.MeanMemory*more) / max(1, answered+more)
 	t.Servers.Silent += i.Servers.Silent
 	t.Servers.add(i.Servers, 1)
-	t.Nodes, t.Followers, t.LeastReads = t.Nodes+i.Nodes, t.Followers+i.Followers, min(t.LeastReads, i.LeastReads)
+	t.Nodes, t.Followers, t.MostReads = t.Nodes+i.Nodes, t.Followers+i.Followers, max(t.MostReads, i.MostReads)
 	t.GeneratorCores, t.Wrong.Count = t.GeneratorCores+i.GeneratorCores, t.Wrong.Count+i.Wrong.Count
 }
 
@@ -179,6 +182,7 @@ func (m *merger) report(totals []*total) *Report {
 		r.Servers.Silent, r.Servers.MeanMemory = max(r.Servers.Silent, t.Servers.Silent), t.Servers.MeanMemory
 		r.GeneratorCores += weight * t.GeneratorCores
 		r.LeastShare += weight * shareOfMean(t.LeastReads, t.Followers, t.Reads.Answered) // No follower's own mean is lower.
+		r.MostShare += weight * shareOfMean(t.MostReads, t.Followers, t.Reads.Answered)
 		if t.generators < len(m.parts) {
 			short++
 		}

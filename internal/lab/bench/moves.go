@@ -39,6 +39,9 @@ func (l *Load) adopt(layout *placement.Layout) {
 	for _, r := range l.readers {
 		r.router.SetLayout(layout)
 	}
+	for _, g := range l.pool.all {
+		g.router.SetLayout(layout)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.current.Store(layout)

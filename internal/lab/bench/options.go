@@ -61,6 +61,8 @@ type Options struct {
 	Gateways    []string      `json:"gateways,omitempty"`        // Each of its clients goes through those of its region.
 	ReconnectAt time.Duration `json:"reconnect_at_ns,omitempty"` // When all of the crowd dials again. Zero means never.
 	Ping        []string      `json:"-"`                         // Addresses at which Echo runs.
+	// Pooled is the share of the crowd's requests that skip the hop to a gateway, as pool.go says. Such a crowd makes all the reads.
+	Pooled float64 `json:"pooled,omitempty"`
 
 	Progress    io.Writer         `json:"-"` // May be nil.
 	Credentials *auth.Credentials `json:"-"` // Nil for an open cluster.
@@ -93,6 +95,10 @@ func (o Options) Check() error {
 		return errors.New("a reconnection or a burst cannot come before the start")
 	case len(o.Gateways) > 0 && o.Clients == 0:
 		return errors.New("only a crowd of clients goes through gateways")
+	case !(o.Pooled >= 0 && o.Pooled < 1):
+		return fmt.Errorf("the pooled share of the crowd's requests must be from 0 to below 1, not %v", o.Pooled)
+	case (o.Pooled > 0 || o.CrowdOnly) && o.Clients == 0:
+		return errors.New("only a crowd of clients can be pooled, or make all the reads")
 	case o.ReconnectAt > 0 && o.Clients == 0:
 		return errors.New("only a crowd of clients can reconnect")
 	}
@@ -101,7 +107,7 @@ func (o Options) Check() error {
 
 // crowdReads returns the share of the reads that the crowd makes.
 func (o *Options) crowdReads() float64 {
-	if o.CrowdOnly {
+	if o.CrowdOnly || o.Pooled > 0 {
 		return 1
 	}
 	return CrowdReadShare

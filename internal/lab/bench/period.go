@@ -31,6 +31,7 @@ type Focus struct {
 type Period struct {
 	focus          Focus
 	opened, closed time.Duration
+	framesBefore   uint64 // That the stand-ins had sent when it opened.
 	inFlight       atomic.Int64
 	lanes          [readLanes]readLane
 	gaps           []gapMeter
@@ -66,6 +67,8 @@ func (t *tally) record(err *route.Error, taken, timeout time.Duration, n int) ti
 	t.Latency.record(taken, n)
 	return taken
 }
+
+func (t *tally) ended() uint64 { return t.Answered + t.Failed }
 
 type readLane struct {
 	mu sync.Mutex
@@ -131,14 +134,16 @@ func takeLongestGap(gaps []gapMeter) (longest time.Duration) {
 
 // Open closes the current period, and opens the next.
 func (l *Load) Open(focus Focus) *Period {
-	w := &Period{focus: focus, opened: l.now(), gaps: l.gaps}
+	w := &Period{focus: focus, opened: l.now(), gaps: l.gaps, framesBefore: l.pool.frames()}
 	if l.gaps == nil {
 		w.gaps = make([]gapMeter, l.layout.Shards())
 	} else {
 		w.placeOf = l.placeOf
 	}
 	if last := l.period.Swap(w); last != nil {
-		last.closed = w.opened
+		last.mu.Lock()
+		defer last.mu.Unlock()
+		last.closed, last.rest.Hop.Frames = w.opened, w.framesBefore-last.framesBefore
 	}
 	return w
 }

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -19,14 +22,14 @@ const (
 	batchKeys       = 500
 	batchBytes      = 64 << 10
 	batchesInFlight = 32
-	// roundBytes is how far the preload runs ahead of the slowest copy. Further
-	// than a log's length would cost snapshots.
-	roundBytes = 16 << 20
-	// storeRate is the bytes a second that one of many generators stores, for each of its
-	// nodes. That is about twice the slice's stream; unpaced, they fill the long links together.
-	storeRate    = 32 << 10
-	patience     = 2 * time.Minute // For one batch, or for one copy to catch up.
-	retryBackoff = 20 * time.Millisecond
+	// The preload goes in rounds, which all generators together fill with about roundBytes for each group. It is at most two
+	// rounds ahead of the slowest copy, since more than a log's length would cost snapshots. Half a round is on its way
+	// at once, which covers the longest trip and leaves the long links no queue of seconds.
+	roundBytes    = 8 << 20
+	maxRoundBytes = 64 << 20
+	maxStoring    = 512             // Batches.
+	patience      = 2 * time.Minute // For one batch, or for one copy to catch up.
+	retryBackoff  = 20 * time.Millisecond
 
 	// After the preload, the nodes have up to maxSettles samples to fall to idleShare
 	// of a core each.
@@ -59,31 +62,61 @@ type seedBatch struct {
 // preload overwrites every key, so that earlier runs leave no trace in the
 // answers, and waits until the given nodes have applied it all.
 func (l *Load) preload(ctx context.Context, nodes []shard.NodeID) error {
-	filling := make([]seedBatch, l.layout.Shards())
-	var round []seedBatch
-	var rows, bytes, reported int
-	var err error
-	l.workload.seed(l.newRand(), func(row seedRow) bool {
-		if row.opaque {
-			l.samples[row.shard] = row.item
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	size := min(max(roundBytes*l.groups()*len(l.nodes)/len(l.layout.Nodes), 2*batchBytes), maxRoundBytes)
+	window := semaphore.NewWeighted(int64(size / 2))
+	progress := rate.Sometimes{Interval: 2 * time.Second}
+	last, stored := new(errgroup.Group), 0
+	for round, bytes := range l.rounds(size) {
+		storing := l.startRound(ctx, round, window, size/2)
+		if err := last.Wait(); err != nil {
+			return err
 		}
-		b := &filling[row.shard]
-		b.rows, b.bytes = append(b.rows, row), b.bytes+len(row.key)+len(row.value)
-		if len(b.rows) == batchKeys || b.bytes >= batchBytes {
-			round, rows, bytes = append(round, *b), rows+len(b.rows), bytes+b.bytes
-			*b = seedBatch{}
-		}
-		if bytes-reported >= roundBytes {
-			err = l.storeRound(ctx, round, nodes)
-			round, reported = nil, bytes
-			l.opts.Say("stored %d rows, %d MB", rows, bytes>>20)
-		}
-		return err == nil
-	})
-	if err != nil {
-		return err
+		samples := slices.Clone(l.samples) // The next round adds to them.
+		last = new(errgroup.Group)
+		last.Go(func() error {
+			if err := storing.Wait(); err != nil {
+				return fmt.Errorf("storing the data: %w", err)
+			}
+			return l.awaitCopies(ctx, nodes, samples)
+		})
+		stored += bytes
+		progress.Do(func() { l.opts.Say("sent %d MB of the data", stored>>20) })
 	}
-	return l.storeRound(ctx, append(round, filling...), nodes)
+	return last.Wait()
+}
+
+// rounds yields the workload's data, about size bytes at a time.
+func (l *Load) rounds(size int) iter.Seq2[[]seedBatch, int] {
+	return func(yield func([]seedBatch, int) bool) {
+		filling := make([]seedBatch, l.layout.Shards())
+		var round []seedBatch
+		bytes, wanted := 0, true
+		endRound := func() {
+			wanted = yield(append(round, filling...), bytes)
+			round, bytes = nil, 0
+			clear(filling)
+		}
+		l.workload.seed(l.newRand(), func(row seedRow) bool {
+			if row.opaque {
+				l.samples[row.shard] = row.item
+			}
+			b := &filling[row.shard]
+			b.rows, b.bytes = append(b.rows, row), b.bytes+len(row.key)+len(row.value)
+			if len(b.rows) == batchKeys || b.bytes >= batchBytes {
+				round, *b = append(round, *b), seedBatch{}
+			}
+			bytes += len(row.key) + len(row.value)
+			if bytes >= size {
+				endRound()
+			}
+			return wanted
+		})
+		if wanted {
+			endRound()
+		}
+	}
 }
 
 // settle waits for the nodes to finish the flushes and compactions of the preload,
@@ -102,32 +135,49 @@ func (l *Load) settle(ctx context.Context) {
 	}
 }
 
-func (l *Load) storeRound(ctx context.Context, round []seedBatch, nodes []shard.NodeID) error {
-	storing, storeCtx := errgroup.WithContext(ctx)
-	storing.SetLimit(batchesInFlight)
+// startRound returns once the window, which holds room bytes, has taken every batch.
+func (l *Load) startRound(ctx context.Context, round []seedBatch, window *semaphore.Weighted, room int) *errgroup.Group {
+	storing, ctx := errgroup.WithContext(ctx)
 	for _, b := range round {
-		if len(b.rows) > 0 {
-			storing.Go(func() error {
-				if err := l.pace.WaitN(storeCtx, min(b.bytes, batchBytes)); err != nil {
-					return err
-				}
-				if err := l.checkOwn(storeCtx, b.rows); err != nil {
-					return err
-				}
-				return l.store(storeCtx, b.rows)
-			})
+		if len(b.rows) == 0 {
+			continue
 		}
+		weight := int64(min(max(b.bytes, room/maxStoring), room))
+		if err := window.Acquire(ctx, weight); err != nil {
+			storing.Go(func() error { return err })
+			break
+		}
+		storing.Go(func() error {
+			defer window.Release(weight)
+			if err := l.checkOwn(ctx, b.rows); err != nil {
+				return err
+			}
+			return l.store(ctx, b.rows)
+		})
 	}
-	if err := storing.Wait(); err != nil {
-		return fmt.Errorf("storing the data: %w", err)
-	}
-	waiting, waitCtx := errgroup.WithContext(ctx)
+	return storing
+}
+
+// awaitCopies waits until some nodes have applied every write acknowledged so far. It asks about
+// many shards at once, since a node may be a long round trip away.
+func (l *Load) awaitCopies(ctx context.Context, nodes []shard.NodeID, samples []item) error {
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(maxStoring * len(nodes))
 	for _, node := range nodes {
-		if !l.layout.Newcomers[node] { // It may copy for hours.
-			waiting.Go(func() error { return l.awaitNode(waitCtx, l.readers[node]) })
+		if l.layout.Newcomers[node] { // It may copy for hours.
+			continue
+		}
+		for _, id := range l.layout.ShardsOf(node) {
+			if it := samples[id]; it.key != nil {
+				req := getOne(it, l.checker.shards[id].acked.get())
+				asking.Go(func() error {
+					_, err := insist(ctx, l.readers[node].router, req, route.Plan{Node: node, Timeout: readTimeout})
+					return err
+				})
+			}
 		}
 	}
-	if err := waiting.Wait(); err != nil {
+	if err := asking.Wait(); err != nil {
 		return fmt.Errorf("waiting for the data to reach every copy: %w", err)
 	}
 	return nil
@@ -136,10 +186,11 @@ func (l *Load) storeRound(ctx context.Context, round []seedBatch, nodes []shard.
 // checkOwn fails if storing rows, which share a shard, would overwrite a value that no
 // load has made.
 func (l *Load) checkOwn(ctx context.Context, rows []seedRow) error {
-	if l.opts.Scratch {
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row seedRow) bool { return !row.opaque })
+	if l.opts.Scratch || len(rows) == 0 {
 		return nil
 	}
-	req := wire.Request{Verb: wire.Get, Shard: rows[0].shard}
+	req := wire.Request{Verb: wire.Get, Shard: rows[0].shard, MaxAge: shard.MaxAge}
 	for _, row := range rows {
 		req.Keys = append(req.Keys, row.key)
 	}
@@ -151,7 +202,7 @@ func (l *Load) checkOwn(ctx context.Context, rows []seedRow) error {
 		return err
 	}
 	for i, found := range answer.Rows {
-		if _, own := openValue(rows[i].key, found.Value); rows[i].opaque && found.Exists() && !own {
+		if _, own := openValue(rows[i].key, found.Value); found.Exists() && !own {
 			return fmt.Errorf("the key %q holds a value that no load made, and was left as it is; delete it, or use another cluster", rows[i].key)
 		}
 	}
@@ -179,23 +230,6 @@ func (l *Load) store(ctx context.Context, rows []seedRow) error {
 		}
 	}
 	return nil
-}
-
-// awaitNode waits until a node has applied every write acknowledged so far.
-// It asks about many shards at once, since the node may be a long round trip away.
-func (l *Load) awaitNode(ctx context.Context, r *reader) error {
-	asking, ctx := errgroup.WithContext(ctx)
-	asking.SetLimit(batchesInFlight)
-	for _, id := range l.layout.ShardsOf(r.node.ID) {
-		if it := l.samples[id]; it.key != nil {
-			req := getOne(it, l.checker.shards[id].acked.get())
-			asking.Go(func() error {
-				_, err := insist(ctx, r.router, req, route.Plan{Node: r.node.ID, Timeout: readTimeout})
-				return err
-			})
-		}
-	}
-	return asking.Wait()
 }
 
 func getOne(it item, after shard.Position) *wire.Request {

@@ -35,9 +35,9 @@ func (h *head) name() string {
 func (h *head) run() string {
 	o, s := h.Setup.Options, h.Share
 	return fmt.Sprintf("cluster %s from %s, %s with %d keys, %.0f writes/s and %.0f reads/s times %v for %v each, by %v, hot shard %v, "+
-		"%d clients that reconnect at %v, burst %+v, from home %v with %v away",
+		"%d clients, %v pooled, that reconnect at %v, burst %+v, from home %v with %v away",
 		h.Cluster, s.Start.UTC().Format(time.RFC3339Nano), o.Workload, o.Keys, o.WriteRate, o.ReadRate, s.Stages, o.Duration, s.Interval, s.HotShard,
-		o.Clients, o.ReconnectAt, o.Burst, o.FromHome, o.AwayShare)
+		o.Clients, o.Pooled, o.ReconnectAt, o.Burst, o.FromHome, o.AwayShare)
 }
 
 // interval is what one generator saw of the requests that started in one stretch of time.
@@ -51,7 +51,8 @@ type interval struct {
 	GeneratorCores float64 `json:"generator_cores"`
 	Followers      int     `json:"followers"`
 	LeastReads     uint64  `json:"least_reads"` // Of any of the followers.
-	Wrong          Wrong   `json:"wrong"`       // Since the generator started.
+	MostReads      uint64  `json:"most_reads"`
+	Wrong          Wrong   `json:"wrong"` // Since the generator started.
 }
 
 type ending struct {

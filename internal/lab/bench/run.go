@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
@@ -38,10 +39,11 @@ func (l *Load) measure(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	least, followers := l.leastReads(w, figures.readsByNode)
+	least, most, followers := l.followersReads(w, figures.readsByNode, before, after)
 	r := &Report{
 		Setup: l.Setup(), Figures: figures, Servers: ServersBetween(before, after, taken),
-		GeneratorCores: cpu.Seconds() / taken.Seconds(), LeastShare: shareOfMean(least, followers, figures.Reads.Answered),
+		GeneratorCores: cpu.Seconds() / taken.Seconds(),
+		LeastShare:     shareOfMean(least, followers, figures.Reads.Answered), MostShare: shareOfMean(most, followers, figures.Reads.Answered),
 	}
 	if l.opts.Burst.wanted() {
 		if r.Burst, err = l.burst(ctx); err != nil {
@@ -79,22 +81,27 @@ func (l *Load) watch(ctx context.Context, phase string, w *Period, d time.Durati
 	return nil
 }
 
-// leastReads returns the reads of the follower that served fewest in a period, and the
-// number of followers. One that was a member when the period opened is not judged,
-// since clients spare members.
-func (l *Load) leastReads(w *Period, byNode map[shard.NodeID]uint64) (least uint64, followers int) {
+// followersReads returns the fewest and the most reads that a follower served in a period, and the number of
+// followers. One that was a member when the period opened is not judged, since clients spare members.
+// The parts of a pooled load all read from the same followers, so those are asked for their own counts.
+func (l *Load) followersReads(w *Period, byNode map[shard.NodeID]uint64, before, after *survey.Survey) (least, most uint64, followers int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var reads []uint64
 	for node, since := range l.followsSince {
+		served := byNode[node]
+		if l.opts.Pooled > 0 && l.region != "" {
+			_, counts := Growth(before, after, node)
+			served = counts.Reads
+		}
 		if since <= w.opened {
-			reads = append(reads, byNode[node])
+			reads = append(reads, served)
 		}
 	}
 	if len(reads) > 0 {
-		least = slices.Min(reads)
+		least, most = slices.Min(reads), slices.Max(reads)
 	}
-	return least, len(l.followsSince)
+	return least, most, len(l.followsSince)
 }
 
 func shareOfMean(reads uint64, followers int, all uint64) float64 {

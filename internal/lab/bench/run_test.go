@@ -205,15 +205,15 @@ func TestAFormerMemberIsJudgedFromTheNextPeriod(t *testing.T) {
 	for _, r := range l.view(0).readers[1:] {
 		served[r.node.ID] = 7
 	}
-	if least, _ := l.leastReads(w, served); least != 0 {
+	if least, _, _ := l.followersReads(w, served, nil, nil); least != 0 {
 		t.Fatalf("a follower served nothing, and the least is %d", least)
 	}
 	l.SetAbsent([]shard.NodeID{former}) // As a member is, it is then not read from.
 	w = l.Open(Focus{})
 	time.Sleep(time.Millisecond)
 	l.SetAbsent(nil)
-	during, _ := l.leastReads(w, served)
-	if after, _ := l.leastReads(l.Open(Focus{}), served); during != 7 || after != 0 {
+	during, _, _ := l.followersReads(w, served, nil, nil)
+	if after, _, _ := l.followersReads(l.Open(Focus{}), served, nil, nil); during != 7 || after != 0 {
 		t.Fatalf("the least is %d in the period of its return, and then %d", during, after)
 	}
 }

@@ -14,6 +14,9 @@ const (
 	murmurWeight   = 2    // Pages cost more to check than values.
 	thinPerThread  = 3000 // A thin client's request has its own packets and wake-ups.
 	gcPercent      = 400
+	// A pooled load keeps a thread about half busy with pooledPerThread reads. A request that travels alone costs as much as readsPerLone.
+	pooledPerThread = 80_000
+	readsPerLone    = 10
 )
 
 // TuneProcess fits the Go runtime to a load, unless GOMAXPROCS or GOGC says
@@ -26,7 +29,12 @@ func TuneProcess(o Options) {
 	if os.Getenv("GOMAXPROCS") != "" || o.Writers > 0 || o.Readers > 0 {
 		return
 	}
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), spareThreads+int(math.Ceil(o.busyThreads(o.WriteRate+o.Burst.WriteRate, o.ReadRate+o.Burst.ReadRate)))))
+	writes, reads := o.WriteRate+o.Burst.WriteRate, o.ReadRate+o.Burst.ReadRate
+	threads := spareThreads + o.busyThreads(writes, reads)
+	if o.Pooled > 0 && !o.Burst.RESP {
+		threads = (reads + readsPerLone*(writes+(1-o.Pooled)*reads)) / pooledPerThread
+	}
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(1, int(math.Ceil(threads)))))
 }
 
 // sendingThreads estimates how many threads the open loop needs for sending, with

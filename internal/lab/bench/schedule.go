@@ -27,23 +27,48 @@ const (
 
 func (l *Load) newSource() *source { return &source{load: l, rng: l.newRand()} }
 
-// startOpenLoops splits the offered rates among as few streams as will carry them.
+// startOpenLoops offers these rates until ctx ends. Pooled reads wait for their frames, and so get streams of their own.
 func (l *Load) startOpenLoops(ctx context.Context, writes, reads float64, at aim) {
+	var pooled float64
+	if at.clients == nil {
+		pooled = reads * l.opts.Pooled
+	}
+	l.startStreams(ctx, writes, reads-pooled, at, false)
+	l.startStreams(ctx, 0, pooled, at, true)
+}
+
+// startStreams splits the rates among as few streams as will carry them.
+func (l *Load) startStreams(ctx context.Context, writes, reads float64, at aim, onBeat bool) {
 	rate := writes + reads/l.workload.readsPerDraw()
 	streams := math.Ceil(sendingThreads(writes, reads))
 	for range int(streams) {
 		s := l.newSource()
-		s.aim = at
+		s.aim, s.onBeat = at, onBeat
 		l.running.Go(func() {
 			s.stream(ctx, rate/streams, func() {
 				if s.rng.Float64()*rate < writes {
+					s.drawPooled()
 					l.workload.write(s)
 				} else {
+					s.pooled = onBeat
 					l.workload.read(s)
 				}
 			})
 		})
 	}
+}
+
+// drawPooled decides which way the next request takes.
+func (s *source) drawPooled() {
+	s.pooled = s.load.opts.Pooled > 0 && s.rng.Float64() < s.load.opts.Pooled
+}
+
+// leavesAt returns when a request should be submitted. All streams share one beat, so that their reads share frames.
+func (s *source) leavesAt(due time.Duration) time.Duration {
+	if s.onBeat {
+		return (due + beat - 1).Truncate(beat)
+	}
+	return due
 }
 
 // stream calls send at random moments, rate times a second, until ctx ends. The
@@ -62,13 +87,19 @@ func (s *source) stream(ctx context.Context, rate float64, send func()) {
 	advance()
 	for sent := 0; ctx.Err() == nil; {
 		woke := s.load.now()
+		if s.onBeat {
+			s.load.pool.drawing.RLock()
+		}
 		for end := min(woke, s.due+longestNap); s.due <= end; advance() {
 			if sent++; sent%delaySampling == 0 {
-				s.load.period.Load().recordSendDelay(s.load.now() - s.due)
+				s.load.period.Load().recordSendDelay(s.load.now() - s.leavesAt(s.due))
 			}
 			send()
 		}
-		if nap := max(s.due, woke+gap) - s.load.now(); nap > 0 {
+		if s.onBeat {
+			s.load.pool.drawing.RUnlock()
+		}
+		if nap := max(s.leavesAt(s.due), woke+gap) - s.load.now(); nap > 0 {
 			alarm.Set(min(nap, longestNap))
 			alarm.Wait()
 		}
@@ -115,6 +146,7 @@ func (c *closedLoop) next() {
 	}
 	c.pending.Add(1)
 	c.source.due = c.source.load.now()
+	c.source.drawPooled()
 	c.send(c.source)
 	c.ended(false)
 }

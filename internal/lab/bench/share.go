@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/protocol/spread"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -69,7 +70,7 @@ type scope struct {
 	// on the rest of the fleet.
 	layout  *placement.Layout
 	shards  []shard.ID
-	nodes   []placement.Node // Those that are read from and surveyed.
+	nodes   []placement.Node // Those that are surveyed, and that busy clients read from.
 	region  shard.Region     // Where all clients are. If empty, each is beside its node.
 	portion float64          // Of the whole load.
 }
@@ -82,31 +83,38 @@ func wholeScope(layout *placement.Layout) scope {
 	return s
 }
 
+// groups returns how many groups the load works on.
+func (s scope) groups() (groups int) {
+	for _, g := range s.layout.Groups {
+		groups += min(len(g.Nodes), 1)
+	}
+	return groups
+}
+
 func (s Share) wants(id shard.ID) bool { return !s.HotShard || id == 0 }
 
-// scope deals out the groups that have nodes in the region or, if those are too few, their nodes there. A part's portion of the
-// load is its share of the nodes, so all followers are about equally busy.
-func (s Share) scope(whole *placement.Layout) (scope, error) {
-	loaded, mine := make([]bool, len(whole.Groups)), make([]bool, len(whole.Groups))
+// scope gives this part some groups, and its share of their nodes in the region. Its portion of the load is its
+// share of all nodes, so all followers are about equally busy.
+func (s Share) scope(whole *placement.Layout, pooled bool) (scope, error) {
+	loaded := make([]bool, len(whole.Groups))
 	for id, home := range whole.Homes {
 		loaded[home.Group] = loaded[home.Group] || s.wants(shard.ID(id))
 	}
-	here := func(id shard.NodeID) bool { return whole.RegionOf(id) == s.Region }
-	var near []int
+	var groups []placement.GroupID
 	nodes := 0
-	for g, group := range whole.Groups {
-		if !loaded[g] {
-			continue
-		}
-		if nodes += len(group.Nodes); slices.ContainsFunc(group.Nodes, here) {
-			near = append(near, g)
+	for g, group := range whole.EachGroup {
+		if loaded[g] {
+			groups, nodes = append(groups, g), nodes+len(group.Nodes)
 		}
 	}
-	sharing := len(near) < s.Parts
-	if !sharing {
-		near = dealtTo(s, near)
+	var among Share
+	if pooled {
+		groups, among = s.class(whole, groups)
+	} else {
+		groups, among = s.nearGroups(whole, groups)
 	}
-	for _, g := range near {
+	mine := make([]bool, len(whole.Groups))
+	for _, g := range groups {
 		mine[g] = true
 	}
 	own := scope{layout: narrow(whole, mine), region: s.Region}
@@ -116,18 +124,35 @@ func (s Share) scope(whole *placement.Layout) (scope, error) {
 		}
 	}
 	own.nodes = slices.DeleteFunc(slices.Clone(own.layout.Nodes), func(n placement.Node) bool { return n.Region != s.Region })
-	if sharing {
-		if len(own.nodes) < s.Parts {
-			return scope{}, fmt.Errorf("region %q has %d nodes to load, which is too few for %d parts", s.Region, len(own.nodes), s.Parts)
-		}
-		own.nodes = dealtTo(s, own.nodes)
+	if len(own.nodes) < among.Parts {
+		return scope{}, fmt.Errorf("region %q has %d nodes to load, which is too few for %d parts", s.Region, len(own.nodes), among.Parts)
 	}
+	own.nodes = dealtTo(among, own.nodes)
 	own.portion = float64(len(own.nodes)) / float64(nodes)
 	return own, nil
 }
 
+// nearGroups deals out the groups that have nodes in the region, unless those are too few. It also returns this
+// part's place among the parts that have the same groups.
+func (s Share) nearGroups(whole *placement.Layout, groups []placement.GroupID) (_ []placement.GroupID, among Share) {
+	here := func(id shard.NodeID) bool { return whole.RegionOf(id) == s.Region }
+	groups = slices.DeleteFunc(groups, func(g placement.GroupID) bool { return !slices.ContainsFunc(whole.Groups[g].Nodes, here) })
+	if len(groups) < s.Parts {
+		return groups, s
+	}
+	return dealtTo(s, groups), Share{Part: 1, Parts: 1}
+}
+
+// class is nearGroups for a pooled load, whose parts stand for a region's gateways. They divide the groups as those do.
+func (s Share) class(whole *placement.Layout, groups []placement.GroupID) (_ []placement.GroupID, among Share) {
+	classes := spread.Divide(s.Parts, whole)
+	own := classes.OfGateway(s.Part - 1)
+	among = Share{Part: (s.Part-1)/classes.Count + 1, Parts: classes.Size(own, s.Parts)}
+	return slices.DeleteFunc(groups, func(g placement.GroupID) bool { return classes.OfGroup[g] != own }), among
+}
+
 // dealtTo returns what a part gets if all is dealt out in turn.
-func dealtTo[T int | placement.Node](s Share, all []T) (own []T) {
+func dealtTo[T placement.GroupID | placement.Node](s Share, all []T) (own []T) {
 	for i := s.Part - 1; i < len(all); i += s.Parts {
 		own = append(own, all[i])
 	}

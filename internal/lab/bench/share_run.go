@@ -74,7 +74,7 @@ func newShare(ctx context.Context, addr string, opts Options, share Share) (_ *L
 		}
 	}()
 	whole := scout.Layout()
-	own, err := share.scope(whole)
+	own, err := share.scope(whole, opts.Pooled > 0)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -205,7 +205,7 @@ func (r *recorder) close(ctx context.Context, i *interval, final bool) {
 		taken := to.at.Sub(from.at)
 		i.WriteGap, i.Wrong, i.Nodes = MillisOf(gap), l.Wrong(), len(l.readers)
 		i.Servers, i.GeneratorCores = ServersBetween(from.survey, to.survey, taken), (to.cpu-from.cpu).Seconds()/taken.Seconds()
-		i.LeastReads, i.Followers = l.leastReads(w, i.readsByNode)
+		i.LeastReads, i.MostReads, i.Followers = l.followersReads(w, i.readsByNode, from.survey, to.survey)
 		done <- i
 	}()
 }

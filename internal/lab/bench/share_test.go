@@ -34,7 +34,7 @@ func TestPartsCoverEveryNodeOnceAndKnowOnlyTheirGroups(t *testing.T) {
 	whole, readers, portion := fleetOf(t, 3000, 4096), map[shard.NodeID]int{}, 0.0
 	for _, region := range regionsOf(whole.Nodes) {
 		for part := 1; part <= parts; part++ {
-			own, err := Share{Region: region, Part: part, Parts: parts}.scope(whole)
+			own, err := Share{Region: region, Part: part, Parts: parts}.scope(whole, false)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -67,7 +67,7 @@ func TestPartsThatOutnumberTheGroupsDivideTheNodes(t *testing.T) {
 	whole, readers, portion := fleetOf(t, 63, shards), map[shard.NodeID]int{}, 0.0
 	for _, region := range regionsOf(whole.Nodes) {
 		for part := 1; part <= parts; part++ {
-			own, err := Share{Region: region, Part: part, Parts: parts}.scope(whole)
+			own, err := Share{Region: region, Part: part, Parts: parts}.scope(whole, false)
 			if err != nil || len(own.shards) != shards {
 				t.Fatalf("part %d has %d shards: %v", part, len(own.shards), err)
 			}
@@ -80,7 +80,7 @@ func TestPartsThatOutnumberTheGroupsDivideTheNodes(t *testing.T) {
 	if len(readers) != len(whole.Nodes) || math.Abs(portion-1) > 1e-9 {
 		t.Fatalf("the parts read from %d nodes, and make %v of the load", len(readers), portion)
 	}
-	if _, err := (Share{Region: "r0", Part: 1, Parts: 12}).scope(whole); err == nil {
+	if _, err := (Share{Region: "r0", Part: 1, Parts: 12}).scope(whole, false); err == nil {
 		t.Fatal("11 nodes were split into 12 parts")
 	}
 }

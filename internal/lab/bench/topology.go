@@ -84,8 +84,10 @@ func (l *Load) newTopology(s *survey.Survey, absent []shard.NodeID) topology {
 	sets, seated := make([][]shard.NodeID, len(views)), map[shard.NodeID]bool{}
 	for _, id := range l.shards {
 		set := l.current.Load().Homes[id].Members
-		if config := s.Config(id); config.Epoch != 0 {
-			set = shard.Nodes(config.Members)
+		for _, asked := range []*survey.Survey{l.others, s} {
+			if config := asked.Config(id); config.Epoch != 0 {
+				set = shard.Nodes(config.Members)
+			}
 		}
 		sets[id] = set
 		for _, node := range set {
@@ -121,8 +123,11 @@ func (l *Load) newView(id shard.ID, set, absent []shard.NodeID, seated map[shard
 	// Clients spare the members of every sync set, and not only this shard's.
 	if free := slices.DeleteFunc(slices.Clone(v.readers), func(r *reader) bool { return seated[r.node.ID] }); len(free) > 0 {
 		v.readers = free
-	} else if len(v.readers) == 0 {
+	} else if len(v.readers) == 0 && (l.opts.Pooled == 0 || l.unpinned == nil) { // A pooled part may have been dealt only members.
 		v.readers = spare
+	}
+	if len(v.readers) == 0 {
+		v.readers = []*reader{l.unpinned}
 	}
 	if now.Homes[id].Group != v.group {
 		// A moved shard keeps one of its clients, which finds a follower in the new group.
