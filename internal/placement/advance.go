@@ -31,6 +31,9 @@ type Facts interface {
 	Size(id shard.ID) int64
 	// Disk is what a node last said of its disk.
 	Disk(node shard.NodeID) Disk
+	// Contention and ContendedHosts are a Gauge's figure for a host, and the result of its last review.
+	Contention(host string) Contention
+	ContendedHosts() map[string]bool
 }
 
 func absent(facts Facts, node shard.NodeID) bool { return facts.Silence(node) >= absentAfter }
@@ -41,6 +44,7 @@ func absent(facts Facts, node shard.NodeID) bool { return facts.Silence(node) >=
 func (l *Layout) Advance(facts Facts, arriving bool) {
 	old := l.clone()
 	clear(l.Full)
+	l.ContendedHosts = facts.ContendedHosts()
 	l.advanceMoves(facts)
 	l.releaseNodes(facts)
 	l.noticeDeaths(facts)
@@ -51,6 +55,7 @@ func (l *Layout) Advance(facts Facts, arriving bool) {
 	l.reviewNewcomers(facts)
 	l.seatHomes(facts)
 	l.reseat(facts)
+	l.rerank(facts)
 	if !l.Policy.Paused && !arriving {
 		l.startMoves(facts)
 		l.evenPrimaries(facts)

@@ -32,6 +32,9 @@ type model struct {
 	moves   int
 	largest int // The bytes of the largest change to homes alone.
 
+	contention map[string]Contention
+	contended  map[string]bool
+
 	onDisk func(shard.NodeID, shard.ID) bool // If set, a copy serves only once this holds.
 	watch  func(before, after *Layout)       // If set, it sees every change that is no operator's order.
 }
@@ -69,6 +72,9 @@ func (m *model) SyncSet(id shard.ID) []shard.NodeID {
 }
 
 func (m *model) SinceGain(shard.NodeID) time.Duration { return m.quiet }
+
+func (m *model) Contention(host string) Contention { return m.contention[host] }
+func (m *model) ContendedHosts() map[string]bool   { return m.contended }
 
 func (m *model) isDead(node shard.NodeID) bool { return m.dead[node] }
 

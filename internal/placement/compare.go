@@ -24,7 +24,7 @@ func AsListed[T comparable](list []T, a, b T) int {
 func byID(a, b Node) int { return cmp.Compare(a.ID, b.ID) }
 
 func byPlace(a, b Node) int {
-	return cmp.Or(byNumber(a.Region, b.Region), byNumber(a.Host, b.Host), byNumber(a.ID, b.ID))
+	return cmp.Or(byNumber(a.Region, b.Region), byNumber(a.Zone, b.Zone), byNumber(a.Host, b.Host), byNumber(a.ID, b.ID))
 }
 
 // byNumber orders names so that n2 comes before n10.

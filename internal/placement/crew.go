@@ -9,17 +9,18 @@ import (
 // enoughRegions is how many a group needs to outlast the loss of one with no operator.
 const enoughRegions = 3
 
-// crew is some nodes, counted by region and by host.
+// crew is some nodes, counted by region, zone and host.
 type crew struct {
 	nodes   []Node
 	regions map[shard.Region]int
+	zones   map[place]int
 	hosts   map[string]int
 	spread  bool // Its shards commit only in two regions (S12).
 	wide    bool // They need three disks, and so should have four hosts.
 }
 
 func newCrew(spread bool) crew {
-	return crew{regions: map[shard.Region]int{}, hosts: map[string]int{}, spread: spread}
+	return crew{regions: map[shard.Region]int{}, zones: map[place]int{}, hosts: map[string]int{}, spread: spread}
 }
 
 // crewOf returns those of a group's nodes that count.
@@ -47,11 +48,13 @@ func (l *Layout) reachesAfar(group GroupID) bool {
 func (c *crew) add(n Node) {
 	c.nodes = append(c.nodes, n)
 	c.regions[n.Region]++
+	c.zones[placeOf(n)]++
 	c.hosts[n.Host]++
 }
 
 func (c *crew) drop(n Node) {
 	c.nodes = slices.DeleteFunc(c.nodes, func(other Node) bool { return other.ID == n.ID })
+	c.zones[placeOf(n)]--
 	if c.regions[n.Region]--; c.regions[n.Region] == 0 {
 		delete(c.regions, n.Region)
 	}

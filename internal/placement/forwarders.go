@@ -14,16 +14,12 @@ const nodesPerForwarder = 12
 // Forwarders returns a group's nodes in one region, in the order in which clients ask
 // them to forward writes, and how many of the first share that work while all is well.
 //
-// Every client computes the same order, so a primary hears from only those few. Hosts
-// take turns, so that the next forwarder survives the loss of the last one's machine.
-// Hosts with a planned member come last, and before them those of the head and its standby.
+// Every client computes the same order, so a primary hears from only those few. Zones and hosts
+// take turns, so that the next forwarder survives the loss of the last one's.
+// Contended hosts come last, before them those with a planned member, and before them those of the head and its standby.
 func (l *Layout) Forwarders(group GroupID, region shard.Region) (order []shard.NodeID, active int) {
-	type candidate struct {
-		Node
-		turn int // How many better nodes its host has.
-	}
 	const headLoad, memberLoad = 1, 2
-	var near []candidate
+	var near []Node
 	load, seated := map[string]int{}, map[shard.NodeID]bool{}
 	for _, home := range l.Homes {
 		if home.Group == group {
@@ -41,22 +37,35 @@ func (l *Layout) Forwarders(group GroupID, region shard.Region) (order []shard.N
 			load[n.Host] += headLoad
 			fallthrough
 		default:
-			near = append(near, candidate{Node: n})
+			near = append(near, n)
 		}
 	}
 	// Leaves go first, since they delay nobody's feed. Recruits come from the last ranks.
-	feeding := min(len(near), max(heads, (len(near)+l.Fanout-2)/max(l.Fanout, 1)))
-	near = slices.Concat(near[feeding:], near[:feeding])
-	turns := map[string]int{}
-	for i := range near {
-		near[i].turn = turns[near[i].Host]
-		turns[near[i].Host]++
+	var leaves, feeding []Node
+	for rank, n := range near {
+		if l.shapeOf(near).feeds(rank) {
+			feeding = append(feeding, n)
+		} else {
+			leaves = append(leaves, n)
+		}
 	}
-	slices.SortStableFunc(near, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(load[a.Host], load[b.Host]))
+	near = append(leaves, feeding...)
+	turns, counts := map[shard.NodeID]int{}, map[string]int{} // A node's turn is how many better ones its host has.
+	for _, n := range near {
+		turns[n.ID] = counts[n.Host]
+		counts[n.Host]++
+	}
+	slices.SortStableFunc(near, func(a, b Node) int {
+		return cmp.Or(cmp.Compare(turns[a.ID], turns[b.ID]), cmp.Compare(load[a.Host], load[b.Host]))
 	})
-	for _, c := range near {
-		order = append(order, c.ID)
+	zonesInTurn(near)
+	slices.SortStableFunc(near, func(a, b Node) int { return First(!l.ContendedHosts[a.Host], !l.ContendedHosts[b.Host]) })
+	active = (len(near) + nodesPerForwarder - 1) / nodesPerForwarder
+	for i, n := range near {
+		order = append(order, n.ID)
+		if l.ContendedHosts[n.Host] && !l.ContendedHosts[near[0].Host] {
+			active = min(active, i)
+		}
 	}
-	return order, (len(order) + nodesPerForwarder - 1) / nodesPerForwarder
+	return order, active
 }

@@ -64,7 +64,7 @@ func (l *Layout) seatHomes(facts Facts) {
 	}
 	l.noteArrivals(facts)
 	groups, homes := l.plannedSets(), l.homeOfEach()
-	c := l.chooser(groups)
+	c := l.chooser(groups, facts)
 	for _, sets := range groups {
 		slices.SortStableFunc(sets, func(a, b plannedSet) int { return cmp.Compare(len(b.shards), len(a.shards)) })
 		var ids []shard.ID

@@ -28,7 +28,7 @@ const (
 // target closes, stops or would take its second region or fourth host is called off, whether or not the shard takes writes.
 func (l *Layout) advanceMoves(facts Facts) {
 	groups := l.plannedSets()
-	c, known, room := l.chooser(groups), map[GroupID]fitness{}, &space{Layout: l, facts: facts}
+	c, known, room := l.chooser(groups, facts), map[GroupID]fitness{}, &space{Layout: l, facts: facts}
 	fit := func(group GroupID) fitness {
 		if _, judged := known[group]; !judged {
 			known[group] = l.fitness(facts, group)

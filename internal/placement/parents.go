@@ -42,45 +42,39 @@ func (l *Layout) Neighbours(id shard.ID, node shard.NodeID) []shard.NodeID {
 }
 
 // Parents returns the parents that a follower tries within its region, best
-// first (T3). A region's nodes form a heap by rank, and all of the result rank
+// first (T3). All of the result rank
 // above the follower, so no cycle can form. The head has none.
 func (l *Layout) Parents(id shard.ID, node shard.NodeID) []shard.NodeID {
-	near := l.Neighbours(id, node)
-	rank := slices.Index(near, node)
+	near, rank := l.around(id, node)
 	if rank <= 0 {
 		return nil
 	}
-	parent := (rank - 1) / l.Fanout
-	ranks := []int{parent}
-	if parent > 0 {
-		// Siblings get different uncles, so that no one node takes all the orphans.
-		grandparent := (parent - 1) / l.Fanout
-		firstUncle := grandparent*l.Fanout + 1
-		ranks = append(ranks, firstUncle+(rank-1)%l.Fanout, grandparent)
-	}
-	for deputy := range Deputies {
-		ranks = append(ranks, deputy)
-	}
 	var parents []shard.NodeID
-	for _, r := range ranks {
-		if r < rank && !slices.Contains(parents, near[r]) {
-			parents = append(parents, near[r])
-		}
+	for _, r := range l.shapeOf(near).parents(rank) {
+		parents = append(parents, near[r].ID)
 	}
 	return parents
 }
 
+// around returns a keeper's Neighbours, and its rank among them or -1.
+func (l *Layout) around(id shard.ID, node shard.NodeID) (near []Node, rank int) {
+	near = l.nodesIn(l.treeOf(id, node), l.RegionOf(node))
+	return near, slices.IndexFunc(near, func(n Node) bool { return n.ID == node })
+}
+
 // Shortcuts returns the secondaries that a child of its region's head tries before
-// the head, given a sync set with its primary first. They are in the same region,
+// the head, given a sync set with its primary first. They are in the same region and zone,
 // so the stream still enters it once, and most of its followers are a hop nearer.
 // A small region has few to gain. A narrow fanout keeps its single head.
 func (l *Layout) Shortcuts(id shard.ID, members []shard.NodeID, node shard.NodeID) []shard.NodeID {
-	near := l.Neighbours(id, node)
-	rank := slices.Index(near, node)
-	if rank < 1 || rank > l.Fanout || l.Fanout < DefaultFanout || len(near) <= 2*l.Fanout {
+	near, rank := l.around(id, node)
+	if rank < 1 || l.Fanout < DefaultFanout || len(near) <= 2*l.Fanout || l.shapeOf(near).parents(rank)[0] != 0 {
 		return nil
 	}
-	local := slices.DeleteFunc(slices.Clone(members[1:]), func(n shard.NodeID) bool { return n == node || l.RegionOf(n) != l.RegionOf(node) })
+	local := slices.DeleteFunc(slices.Clone(members[1:]), func(id shard.NodeID) bool {
+		n, _ := l.Node(id)
+		return id == node || placeOf(n) != placeOf(near[rank])
+	})
 	if slices.Sort(local); rank%2 == 0 { // The secondaries share the work.
 		slices.Reverse(local)
 	}
@@ -109,6 +103,7 @@ func (l *Layout) Sources(members []shard.NodeID, node shard.NodeID) []shard.Node
 		return cmp.Or(
 			cmp.Compare(d.Between(from, viaA)+d.Between(viaA, to), d.Between(from, viaB)+d.Between(viaB, to)),
 			cmp.Compare(d.Between(viaA, to), d.Between(viaB, to)),
+			First(l.SameZone(a, node), l.SameZone(b, node)),
 		)
 	})
 	return slices.DeleteFunc(append(sources, members[0]), func(n shard.NodeID) bool { return n == node })

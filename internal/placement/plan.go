@@ -92,8 +92,8 @@ func (l *Layout) seatFirst(c *chooser, group GroupID, nodes []Node, ids []shard.
 	}
 }
 
-// deal hands the nodes out like cards, sorted by region and host, so that the
-// groups' shares of any region or host differ by one at most. It makes fewer
+// deal hands the nodes out like cards, sorted by region, zone and host, so that the
+// groups' shares of any of those differ by one at most. It makes fewer
 // groups than asked if one would have too few hosts for a sync set, or would lack
 // the second region that its shards need (S12), or would be frail without need.
 func deal(nodes []Node, count int, localSync bool) ([][]Node, error) {

@@ -18,10 +18,14 @@ type chooser struct {
 	primaries map[shard.NodeID]int
 	hostLoad  map[string]int        // Seats and region heads on a host.
 	nearHead  map[shard.NodeID]bool // The nodes on the hosts of their own group's heads.
+
+	contended  map[string]bool // Hosts.
+	contention func(host string) Contention
 }
 
 func newChooser(spec Spec, nodes []Node) *chooser {
 	c := &chooser{spec: spec, seats: map[shard.NodeID]int{}, primaries: map[shard.NodeID]int{}, hostLoad: map[string]int{}}
+	c.contention = func(string) Contention { return 0 }
 	for _, n := range nodes {
 		if !slices.Contains(c.regions, n.Region) {
 			c.regions = append(c.regions, n.Region)
@@ -29,6 +33,11 @@ func newChooser(spec Spec, nodes []Node) *chooser {
 	}
 	slices.SortFunc(c.regions, func(a, b shard.Region) int { return cmp.Or(AsListed(spec.Distances.Regions, a, b), byNumber(a, b)) })
 	return c
+}
+
+// cost says how ill a host suits one more role. Each role that it gets raises that, so groups do not all flee to the emptiest.
+func (c *chooser) cost(host string) float64 {
+	return float64(leastUsual+c.contention(host)) * float64(2+c.hostLoad[host])
 }
 
 // syncSet chooses members on different hosts, primary first.
@@ -63,6 +72,7 @@ func (c *chooser) count(group []Node, members []shard.NodeID) {
 func (c *chooser) seat(group []Node, home shard.Region, keep []shard.NodeID) []shard.NodeID {
 	local, free := c.localSeats(), slices.Clone(group)
 	var members []shard.NodeID
+	var chosen []Node
 	for seat := range shard.FullSet {
 		// Regions at equal distances are taken in turn after the home region.
 		steps := func(r shard.Region) int {
@@ -73,15 +83,17 @@ func (c *chooser) seat(group []Node, home shard.Region, keep []shard.NodeID) []s
 			return cmp.Or(
 				First(belongs(a), belongs(b)),
 				cmp.Compare(c.spec.Distances.Between(home, a.Region), c.spec.Distances.Between(home, b.Region)),
+				First(!c.contended[a.Host], !c.contended[b.Host]),
+				First(!sharesZone(a, chosen), !sharesZone(b, chosen)),
 				AsListed(keep, a.ID, b.ID),
 				First(!c.nearHead[a.ID], !c.nearHead[b.ID]),
 				cmp.Compare(steps(a.Region), steps(b.Region)),
 				cmp.Compare(c.seats[a.ID], c.seats[b.ID]),
 				cmp.Compare(c.primaries[a.ID], c.primaries[b.ID]),
-				cmp.Compare(c.hostLoad[a.Host], c.hostLoad[b.Host]),
+				cmp.Compare(c.cost(a.Host), c.cost(b.Host)),
 			)
 		})
-		members = append(members, n.ID)
+		members, chosen = append(members, n.ID), append(chosen, n)
 		free = slices.DeleteFunc(free, func(other Node) bool { return other.Host == n.Host })
 	}
 	return members
@@ -107,7 +119,7 @@ func (c *chooser) hostsIn(group []Node, region shard.Region) int {
 	return min(countHosts(there), c.localSeats())
 }
 
-// rank orders a group whose sync sets are chosen. Every host gets one rank before
+// rank orders a group whose sync sets are chosen. Every zone and host gets one rank before
 // any gets a second, and hosts without a member go first. So a host's loss takes
 // as little as possible of the top of a tree.
 func (c *chooser) rank(group []Node) []shard.NodeID {
@@ -132,6 +144,7 @@ func (c *chooser) rank(group []Node) []shard.NodeID {
 			cmp.Compare(c.hostLoad[a.Host], c.hostLoad[b.Host]),
 		)
 	})
+	zonesInTurn(followers)
 	ranks, headed := make([]shard.NodeID, 0, len(group)), map[shard.Region]int{}
 	for _, n := range followers {
 		if ranks = append(ranks, n.ID); headed[n.Region] < heads {

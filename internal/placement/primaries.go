@@ -49,8 +49,10 @@ func (l *Layout) spreadSeat(nodes []Node, sets [][]shard.NodeID) (int, shard.Nod
 	for i, set := range sets {
 		for seat, old := range set {
 			for _, n := range slices.Backward(nodes) { // The lowest followers feed the fewest.
-				clash := func(m shard.NodeID) bool { return m != old && l.SameHost(m, n.ID) }
-				if seats[n.ID]+2 > seats[old] || n.Region != l.RegionOf(old) || seat == 0 && leads[n.ID] >= leads[old] || slices.ContainsFunc(set, clash) {
+				clash := func(m shard.NodeID) bool {
+					return m != old && (l.SameHost(m, n.ID) || l.SameZone(m, n.ID) && !l.SameZone(old, n.ID))
+				}
+				if seats[n.ID]+2 > seats[old] || l.ContendedHosts[n.Host] || n.Region != l.RegionOf(old) || seat == 0 && leads[n.ID] >= leads[old] || slices.ContainsFunc(set, clash) {
 					continue
 				}
 				if next := slices.Replace(slices.Clone(set), seat, seat+1, n.ID); !hasSet(sets, next) {

@@ -94,21 +94,18 @@ func (l *Layout) Confined(id shard.ID, members []shard.NodeID) bool {
 
 // Recruits returns the nodes that could join these members, given primary first.
 // The best come first: in the nearest other region if the members are confined,
-// and otherwise nearest to the primary. Among equals the lowest rank is best,
-// since it feeds the fewest followers. Those that would soon have to go are a last
+// and otherwise nearest to the primary. Among equals, contended hosts come last, and zones take turns, with those
+// that have no member first. Then the lowest rank is best, since it feeds the fewest followers.
+// Those that would soon have to go are a last
 // resort, and then those that have yet to get a copy. None shares a host with a member.
 func (l *Layout) Recruits(id shard.ID, members []shard.NodeID) []shard.NodeID {
-	type recruit struct {
-		node shard.NodeID
-		cost time.Duration
-	}
-	var hosts []string
-	for _, m := range members {
-		n, _ := l.Node(m)
-		hosts = append(hosts, n.Host)
+	seated := make([]Node, len(members))
+	for i, m := range members {
+		seated[i], _ = l.Node(m)
 	}
 	home, confined := l.firstRegion(members), l.Confined(id, members)
-	var recruits []recruit
+	var recruits []Node
+	costs := map[shard.NodeID]time.Duration{}
 	for _, holder := range slices.Backward(l.Keepers(id)) {
 		n, _ := l.Node(holder)
 		cost := l.Distances.Between(home, n.Region)
@@ -123,14 +120,18 @@ func (l *Layout) Recruits(id shard.ID, members []shard.NodeID) []shard.NodeID {
 		} else if l.Filling(id, holder) { // It still comes before the near nodes of a confined set.
 			cost += 2 * time.Minute
 		}
-		if !slices.Contains(hosts, n.Host) {
-			recruits = append(recruits, recruit{holder, cost})
+		if !slices.ContainsFunc(seated, func(m Node) bool { return m.Host == n.Host }) {
+			recruits, costs[holder] = append(recruits, n), cost
 		}
 	}
-	slices.SortStableFunc(recruits, func(a, b recruit) int { return cmp.Compare(a.cost, b.cost) })
+	slices.SortStableFunc(recruits, func(a, b Node) int { return First(!sharesZone(a, seated), !sharesZone(b, seated)) })
+	zonesInTurn(recruits) // The zone that has no member may be the one that has just been lost.
+	slices.SortStableFunc(recruits, func(a, b Node) int {
+		return cmp.Or(cmp.Compare(costs[a.ID], costs[b.ID]), First(!l.ContendedHosts[a.Host], !l.ContendedHosts[b.Host]))
+	})
 	nodes := make([]shard.NodeID, len(recruits))
-	for i, r := range recruits {
-		nodes[i] = r.node
+	for i, n := range recruits {
+		nodes[i] = n.ID
 	}
 	return nodes
 }

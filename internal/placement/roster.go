@@ -243,7 +243,7 @@ func (r *roster) fill() {
 				First(a.wants(n) && len(a.live.nodes) > 0, b.wants(n) && len(b.live.nodes) > 0), First(a.wants(n), b.wants(n)),
 				First(!r.LocalSync && a.steadiedBy(n), !r.LocalSync && b.steadiedBy(n)),
 				First(!a.empty && a.thickenedBy(n), !b.empty && b.thickenedBy(n)),
-				cmp.Compare(a.regions[n.Region], b.regions[n.Region]),
+				cmp.Compare(a.regions[n.Region], b.regions[n.Region]), cmp.Compare(a.zones[placeOf(n)], b.zones[placeOf(n)]),
 				cmp.Compare(len(a.nodes), len(b.nodes)), cmp.Compare(a.hosts[n.Host], b.hosts[n.Host]),
 			)
 		})
@@ -285,7 +285,7 @@ func (r *roster) transferTo(to *team, open []*team, room *space) bool {
 			}
 			merit := []int{
 				-First(to.craves(n) || to.thickenedBy(n), false), from.regions[n.Region] - to.regions[n.Region], len(from.nodes),
-				from.hosts[n.Host] - to.hosts[n.Host],
+				from.zones[placeOf(n)] - to.zones[placeOf(n)], from.hosts[n.Host] - to.hosts[n.Host],
 			}
 			if order := slices.Compare(merit, bestMerit); order > 0 || order == 0 && !r.seated(n.ID) {
 				best, source, bestMerit = n, from, merit

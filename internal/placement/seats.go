@@ -29,9 +29,9 @@ func (l *Layout) plannedSets() [][]plannedSet {
 }
 
 // chooser returns one that knows of these sync sets.
-func (l *Layout) chooser(groups [][]plannedSet) *chooser {
+func (l *Layout) chooser(groups [][]plannedSet, facts Facts) *chooser {
 	c := newChooser(Spec{LocalSync: l.LocalSync, Distances: l.Distances}, l.Nodes)
-	c.nearHead = l.nearHeads()
+	c.nearHead, c.contended, c.contention = l.nearHeads(), l.ContendedHosts, facts.Contention
 	for group, sets := range groups {
 		for _, set := range sets {
 			c.count(l.staying(GroupID(group)), set.Members)
@@ -72,10 +72,10 @@ func (l *Layout) withStandIns(facts Facts, group GroupID, nodes []Node, seated [
 }
 
 // reseat gives the seats of outgoing nodes to others, and brings each planned
-// sync set back to the regions where it belongs.
+// sync set back to the regions, zones and hosts where it belongs.
 func (l *Layout) reseat(facts Facts) {
 	groups, homes := l.plannedSets(), l.homeOfEach()
-	c := l.chooser(groups)
+	c := l.chooser(groups, facts)
 	gone := func(n shard.NodeID) bool { return absent(facts, n) }
 	for _, set := range slices.Concat(groups...) {
 		seated := set.Members

@@ -7,12 +7,8 @@ type Busy struct{}
 
 func (*Busy) walk(*codec) {}
 
-// Contention is how many times as long a process's threads wait for a processor as they run. Its own
-// work does not raise that, since it runs no more threads at once than there are processors.
-type Contention uint8
-
-// Contended follows each Pong from a node that has to share its processors.
-type Contended struct{ By Contention }
+// Contended follows a Pong from a node of release 6e8a7280 that has to share its processors. It is ignored.
+type Contended struct{ By uint8 }
 
 func (m *Contended) walk(c *codec) { number(c, &m.By) }
 

@@ -41,8 +41,9 @@ type Pulse struct {
 	// DiskBytes and FreeBytes describe the file system under the node's folder.
 	DiskBytes int64 `json:"disk_bytes,omitempty"`
 	FreeBytes int64 `json:"free_bytes,omitempty"`
-	// Machine is given to the planner.
+	// Machine and Times are given to the planner.
 	Machine shard.MachineID `json:"machine,omitempty"`
+	Times   ProcessorTimes  `json:"times,omitzero"`
 }
 
 // AlikeCopies are copies in the same state. Shards change together, so a node

@@ -46,6 +46,8 @@ type NodeStatus struct {
 	Expiring time.Time `json:"certificate_expiring,omitzero"`
 	// Slow says that a client has waited for LongWait, now or within the last LongWaitShown.
 	Slow bool `json:"slow,omitempty"`
+	// Fullness is the share of its processors' time that was not idle in the last few minutes, or zero if that is not known.
+	Fullness float64 `json:"fullness,omitempty"`
 	// Held says that its pings are answered, while nothing that it sends on a Live lane arrives.
 	Held bool `json:"held,omitempty"`
 }

@@ -2,6 +2,8 @@ package control
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
@@ -100,7 +102,9 @@ func (s *steward) round(ctx context.Context, nodes []placement.Node, known map[s
 	old := s.layout
 	admitted, _ := placement.Admit(*old, s.settleHosts(nodes, known)...)
 	arriving := s.arriving(len(admitted.Nodes) > len(old.Nodes))
-	if s.scout.Look(old); admitted.Version == s.restingAt && time.Since(s.restingSince) < restingRound {
+	s.scout.Look(old)
+	resting := admitted.Version == s.restingAt && time.Since(s.restingSince) < restingRound
+	if resting && maps.Equal(s.scout.ContendedHosts(), old.ContendedHosts) {
 		return nil
 	}
 	next, _ := admitted.Edit(func(l *placement.Layout) error {
@@ -153,6 +157,16 @@ func (s *steward) describe(old *placement.Layout, change placement.Change) {
 		}
 		if state == placement.Drained && old.States[node] != state {
 			log.Warn("a node does not catch up, and is drained so that a move can end; mend it, and run `cascade undrain`", "node", node)
+		}
+	}
+	for host := range s.layout.ContendedHosts {
+		if !old.ContendedHosts[host] {
+			log.Warn("a host is short of processor time, so roles and reads leave it", "host", host, "contention", fmt.Sprintf("%.1f", s.scout.Contention(host)))
+		}
+	}
+	for host := range old.ContendedHosts {
+		if !s.layout.ContendedHosts[host] {
+			log.Info("a host has processor time again", "host", host)
 		}
 	}
 	for _, node := range change.Gone {

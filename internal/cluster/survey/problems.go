@@ -89,6 +89,7 @@ func (s *Survey) examineNode(f *findings, node placement.Node) {
 	s.examineControl(f, node.ID)
 	s.examineClock(f, node.ID)
 	s.examineDisk(f, node.ID)
+	s.examineProcessors(f, node.ID)
 	s.examineCertificate(f, node.ID)
 	if s.Layout.Distances.Unlisted(node.Region) {
 		f.add(finding{Warning, NeedsAttention, fmt.Sprintf("the table of regions lacks %q, so its nodes count as far from all others", node.Region),

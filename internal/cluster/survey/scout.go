@@ -39,6 +39,10 @@ type Scout struct {
 	firstWeighedAt time.Time
 	weighedAt      time.Time
 
+	gauge     placement.Gauge
+	gaugedAt  time.Time
+	contended map[string]bool // Hosts.
+
 	mu      sync.Mutex
 	answers map[shard.NodeID]*wire.Pulse // Since the last look. Nil for no answer.
 	dialled map[shard.NodeID]bool        // Those that have answered the router directly.
@@ -55,6 +59,8 @@ type sighting struct {
 	disk        placement.Disk
 	traffic     wire.Traffic
 	rates       map[shard.ID]float64 // In reads a second.
+	times       wire.ProcessorTimes
+	use         *placement.ProcessorUse // Nil until it is known.
 
 	machine   shard.MachineID // By its last answer.
 	machineAt time.Time       // When that was asked for.
@@ -101,7 +107,7 @@ func (s *Scout) Look(layout *placement.Layout) {
 	for _, node := range unsettled {
 		s.askIfDue(node, now, max(closeLook, time.Duration(len(unsettled))*closePace))
 	}
-	sweep := max(minSweep, time.Duration(len(layout.Nodes))*sweepPace, time.Duration(layout.Shards()/max(1, len(layout.Groups)))*copyPace)
+	sweep := max(minSweep, time.Duration(len(layout.Nodes))*sweepPace, s.copyTime())
 	budget, complete := maxSweepAsks, true
 	if len(layout.Groups) > 1 {
 		if len(unsettled) == 0 {
@@ -122,6 +128,12 @@ func (s *Scout) Look(layout *placement.Layout) {
 	if (complete || s.loads != nil) && now.Sub(s.weighedAt) >= minSweep {
 		s.weigh(now)
 	}
+	s.gaugeHosts(now)
+}
+
+// copyTime is the least time between two questions to a node that nothing waits for.
+func (s *Scout) copyTime() time.Duration {
+	return time.Duration(s.layout.Shards()/max(1, len(s.layout.Groups))) * copyPace
 }
 
 func (s *Scout) sightingOf(node shard.NodeID) *sighting {
@@ -189,6 +201,7 @@ func (s *Scout) take(seen *sighting, pulse *wire.Pulse) {
 		}
 	}
 	s.takeTraffic(seen, pulse.Traffic)
+	seen.takeTimes(pulse.Times)
 }
 
 // takeTraffic turns a node's totals into rates. A write costs every copy about

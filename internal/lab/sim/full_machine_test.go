@@ -4,46 +4,33 @@ import "testing"
 
 // In these stories other programs take a node's processors, and its kernel says so.
 
-func TestAPrimaryLeavesAFullMachineAndReturnsOnceItHasRoom(t *testing.T) {
+func TestAPrimaryLeavesAFullMachineOnceAndDoesNotReturn(t *testing.T) {
 	tell(t, `
 		cluster shards=2
+		planner
 		load 100ms
 		starve a 200ms
 		contend a 8
 		within 6s primary=b writable=yes sets=1
-		expect shed-load=a
-		within 15s a.member=no
+		within 3s a.member=no size=3
 		starve a 0s              # it keeps up as a follower
+		mark
 		during 75s primary=b a.member=no
 		contend a 1
-		within 15s primary=a
-	`)
-}
-
-// Beside a job of the lowest priority, a node's threads wait long for each brief run, and yet it has all the room it needs.
-func TestANodeThatKeepsUpGetsItsSeatBackOnAFullMachine(t *testing.T) {
-	tell(t, `
-		cluster nodes=4
-		load 500ms
-		kill a
-		within 6s primary=b size=3 a.member=no
-		start a
-		contend a 22
-		within 150s primary=a
-		during 20s primary=a
+		during 75s primary=b a.member=no took-over=none
 	`)
 }
 
 func TestTwoMembersOnFullMachinesLoseTheirSeats(t *testing.T) {
-	for full, calm := range map[string]string{"a,c": "b", "a,b": "c", "b,c": "a"} {
+	for _, full := range []string{"a,c", "a,b", "b,c"} {
 		t.Run(full, func(t *testing.T) {
 			tell(t, `
 				cluster nodes=8 regions=2
+				planner
 				load 50ms
 				starve `+full+` 200ms
 				contend `+full+` 8
-				within 7s primary=`+calm+` writable=yes
-				within 20s `+full+`.member=no size=3
+				within 10s `+full+`.member=no size=3 writable=yes
 			`)
 		})
 	}
@@ -52,6 +39,7 @@ func TestTwoMembersOnFullMachinesLoseTheirSeats(t *testing.T) {
 func TestAShardWithNoFollowerLeavesTwoFullMachines(t *testing.T) {
 	tell(t, `
 		cluster nodes=3
+		planner
 		load 50ms
 		starve a,c 200ms
 		contend a,c 8
@@ -63,35 +51,37 @@ func TestAShardWithNoFollowerLeavesTwoFullMachines(t *testing.T) {
 func TestAPrimaryStaysWhereNoMachineIsMuchEmptier(t *testing.T) {
 	tell(t, `
 		cluster
+		planner
 		load 50ms
 		starve a 200ms
-		contend * 3
-		contend a 8
+		contend * 5
+		contend a 9
 		during 20s epoch=1
 	`)
 }
 
-func TestAPrimaryThatKeepsUpStaysOnAFullMachine(t *testing.T) {
+func TestAMomentOfContentionMovesNothing(t *testing.T) {
 	tell(t, `
 		cluster
+		planner
 		load 50ms
-		contend a 20
-		during 10s epoch=1
+		contend a 50
+		advance 2s
+		contend a 0
+		during 20s epoch=1
 	`)
 }
 
-func TestLoadThatFillsEachMachineMovesTheShardsOnce(t *testing.T) {
+func TestAHeadLeavesAFullMachine(t *testing.T) {
 	tell(t, `
-		cluster
+		cluster nodes=9
+		planner
 		load 50ms
-		starve a 200ms
-		contend a 8
-		within 6s primary=b writable=yes
-		starve a 0s
-		contend a 0
-		starve b 200ms
-		contend b 8
-		during 20s primary=b
+		expect f3.parent=f1
+		contend f1 8
+		within 5s f3.parent!=f1
+		within 10s f3.parent=f6 f1.parent=f6
+		expect epoch=1
 	`)
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/protocol/tree"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // node is a machine. It outlasts the processes that run on it.
@@ -32,9 +31,9 @@ type node struct {
 
 	learnedLevel shard.Level // See node.level.
 
-	contention wire.Contention // What its kernel says of its waits for a processor.
-	starvedFor time.Duration   // The longest that it waits for a processor after a step.
-	machine    *machine        // Nil if work takes no time.
+	contention placement.Contention // What its kernel says of its waits for a processor, which other programs cause.
+	starvedFor time.Duration        // The longest that it waits for a processor after a step.
+	machine    *machine             // Nil if work takes no time.
 	uplink     uplink
 	inlet      *bottleneck // For frames from other regions. Several nodes may share it.
 

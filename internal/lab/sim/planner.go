@@ -15,11 +15,13 @@ const planEvery = 250 * time.Millisecond
 // planner runs the production planner on what it hears from the nodes, and brings
 // each layout to them late. It is its own placement.Facts.
 type planner struct {
-	cluster *cluster
-	fleet   []placement.Node // Every node that has registered.
-	heard   map[shard.NodeID][]wire.CopyStatus
-	silent  map[shard.NodeID]moment // Since when.
-	lateBy  time.Duration           // The longest that a layout takes to a node.
+	cluster   *cluster
+	fleet     []placement.Node // Every node that has registered.
+	heard     map[shard.NodeID][]wire.CopyStatus
+	silent    map[shard.NodeID]moment // Since when.
+	gauge     placement.Gauge
+	contended map[string]bool
+	lateBy    time.Duration // The longest that a layout takes to a node.
 	// A reckless planner believes that every step is done as soon as it is stated.
 	reckless bool
 }
@@ -34,6 +36,7 @@ func (c *cluster) newPlanner() *planner {
 // forget is what a change of planner does.
 func (p *planner) forget() {
 	p.heard, p.silent = map[shard.NodeID][]wire.CopyStatus{}, map[shard.NodeID]moment{}
+	p.gauge = placement.Gauge{}
 }
 
 func (p *planner) run() {
@@ -44,6 +47,7 @@ func (p *planner) run() {
 	}
 	admitted, _ := placement.Admit(*c.layout, p.fleet...)
 	c.layout = &admitted
+	p.contended = p.gauge.Review(c.layout, p.uses(), planEvery)
 	p.order(func(l *placement.Layout) error { l.Advance(p, false); return nil })
 	for _, n := range c.nodes {
 		p.ask(n)
@@ -141,6 +145,25 @@ func (p *planner) SinceGain(shard.NodeID) time.Duration { return 0 }
 
 func (p *planner) Size(shard.ID) int64              { return 0 }
 func (p *planner) Disk(shard.NodeID) placement.Disk { return placement.Disk{} }
+
+func (p *planner) Contention(host string) placement.Contention { return p.gauge.Contention(host) }
+func (p *planner) ContendedHosts() map[string]bool             { return p.contended }
+
+// uses gives each node that answers a tenth of a processor, on a machine that is otherwise idle or full.
+func (p *planner) uses() map[shard.NodeID]placement.ProcessorUse {
+	const ran = 0.1
+	uses := map[shard.NodeID]placement.ProcessorUse{}
+	for _, n := range p.cluster.nodes {
+		if p.Answered(n.ID) {
+			use := placement.ProcessorUse{Processors: n.Host, Count: 1, Ran: ran, Queued: ran * float64(n.contention), Taken: ran}
+			if n.contention > 1 {
+				use.Taken = 1
+			}
+			uses[n.ID] = use
+		}
+	}
+	return uses
+}
 
 // Withdraw implements core.Disposal.
 func (p *process) Withdraw(id shard.ID) { p.published[id], p.fences[id] = published{}, fence{} }

@@ -108,7 +108,6 @@ func (p *process) wakeAt(at moment) {
 func (p *process) step() {
 	lookedUp := p.lookedUp
 	p.core.Begin(p.now(), p.node.wall())
-	p.core.SetContention(p.node.contention)
 	if p.node.cluster.triesLanes {
 		p.core.TryLanes()
 	}

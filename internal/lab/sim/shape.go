@@ -13,6 +13,7 @@ import (
 type shape struct {
 	nodes, regions, shards, groups, fanout, syncSets int
 	hosts                                            int // In each region. Zero gives each node its own.
+	zones                                            int // In each region, whose hosts take them in turn.
 	level                                            int // The feature level at the start. Zero means the newest.
 	receiptBytes                                     int // See core.Options.
 	localSync                                        bool
@@ -39,8 +40,13 @@ func (s shape) plan() (*placement.Layout, error) {
 		name := fmt.Sprint("n", i+1)
 		region := world.Regions[i%min(max(s.regions, 1), len(world.Regions))]
 		nodes[i] = placement.Node{ID: shard.NodeID(name), Region: region, Host: name, Addr: name}
+		host := i / max(s.regions, 1)
 		if s.hosts > 0 {
-			nodes[i].Host = fmt.Sprint(region, i/max(s.regions, 1)%s.hosts)
+			host %= s.hosts
+			nodes[i].Host = fmt.Sprint(region, host)
+		}
+		if s.zones > 0 {
+			nodes[i].Zone = shard.Zone(fmt.Sprint("z", host%s.zones))
 		}
 	}
 	layout, err := placement.Plan(placement.Spec{

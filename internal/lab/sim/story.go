@@ -57,7 +57,7 @@ func (s *story) begin(words []string, seed Seed, trace io.Writer) (err error) {
 	size, keep := shape{nodes: 5}, keepAll
 	settings := map[string]*int{
 		"nodes": &size.nodes, "regions": &size.regions, "shards": &size.shards, "fanout": &size.fanout, "keep": &keep,
-		"hosts": &size.hosts, "level": &size.level, "receipt-bytes": &size.receiptBytes,
+		"hosts": &size.hosts, "zones": &size.zones, "level": &size.level, "receipt-bytes": &size.receiptBytes,
 	}
 	if words[0] != "cluster" {
 		return errors.New("a story begins with `cluster`")
@@ -118,7 +118,7 @@ func (s *story) do(verb string, args []string) string {
 	return ""
 }
 
-// named returns the nodes in a list such as "a,f1". An item may also be a region,
+// named returns the nodes in a list such as "a,f1". An item may also be a region, a zone,
 // "primary", "*" for all, or "@f1" for those on f1's machine.
 func (s *story) named(list string) (nodes []*node) {
 	for name := range strings.SplitSeq(list, ",") {
@@ -130,7 +130,7 @@ func (s *story) named(list string) (nodes []*node) {
 			host = s.layout.HostOf(shard.NodeID(owner))
 		}
 		for _, n := range s.nodes {
-			if name == "*" || name == string(n.ID) || name == string(n.Region) || host == n.Host {
+			if name == "*" || name == string(n.ID) || name == string(n.Region) || name == string(n.Zone) || host == n.Host {
 				nodes = append(nodes, n)
 			}
 		}

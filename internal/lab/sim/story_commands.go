@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -97,9 +98,10 @@ var commands = map[string]func(s *story, args []string){
 	},
 	"contend": func(s *story, args []string) {
 		for _, n := range s.named(args[0]) {
-			n.contention = wire.Contention(s.number(args[1]))
+			n.contention = placement.Contention(s.number(args[1]))
 		}
 	},
+	"planner": func(s *story, _ []string) { s.newPlanner() },
 	"uplink": func(s *story, args []string) {
 		for _, n := range s.named(args[0]) {
 			n.uplink.byteTime, n.uplink.nearToo = time.Microsecond/time.Duration(s.number(args[1])), slices.Contains(args, "all")

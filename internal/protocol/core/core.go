@@ -173,7 +173,6 @@ func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
 		from.OnPing(m)
 		c.tellTime(from, m)
 	case *wire.Contended:
-		from.OnContended(m)
 	case *wire.Silence:
 		from.OnSilence(m)
 	case *wire.Knock:

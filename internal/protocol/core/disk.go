@@ -9,6 +9,3 @@ func (c *Core) SetDisk(disk wire.DiskStatus) { c.host.Disk = disk }
 
 // FinishCopies says whether half-built copies must go on despite a pause of the planner, to hear of what has been deleted.
 func (c *Core) FinishCopies(must bool) { c.trees.FinishCopies(must) }
-
-// SetContention takes the newest measurement of its processors.
-func (c *Core) SetContention(by wire.Contention) { c.host.Contention = by }

@@ -34,8 +34,6 @@ type Peer struct {
 	timedSince shard.Instant // See TimedSince.
 	stoppedAt  shard.Instant // When it last found a stop, on its own clock.
 
-	contention wire.Contention // As of its last answer.
-
 	health
 	fellow
 	hearing
@@ -138,7 +136,6 @@ func (p *Peer) OnPing(m *wire.Ping) {
 	p.leaving = p.leaving || m.Leaving
 	p.Below, p.busy = Census{Followers: m.Followers, Lagging: m.Lagging}, false
 	p.sendPong(wire.Pong{Asker: p.Boot, Sent: m.Sent, Read: local.Now, Leaving: local.Leaving})
-	p.tellContention()
 	p.tellLoad()
 }
 
@@ -149,7 +146,7 @@ func (p *Peer) OnPong(m *wire.Pong) {
 		return
 	}
 	p.leaving, p.busy = p.leaving || m.Leaving, false
-	p.Read, p.contention, p.unheardUntil = m.Read, 0, 0
+	p.Read, p.unheardUntil = m.Read, 0
 	if p.noticeStop(m.Read); !p.clock.Keen(local.Now) {
 		p.timedSince = local.Now
 	}

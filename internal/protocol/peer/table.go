@@ -39,8 +39,7 @@ type Local struct {
 	AwayAt   map[shard.BootID]shard.Instant
 	Absences int
 	// Disk is as of its last change of Space or Stalled.
-	Disk       wire.DiskStatus
-	Contention wire.Contention
+	Disk wire.DiskStatus
 	// Level is the cluster's feature level. It never falls, and other nodes may learn of a rise sooner or later.
 	// So it says what this node may send. Whatever arrives is understood, at any level.
 	Level shard.Level

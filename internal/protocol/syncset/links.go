@@ -40,9 +40,9 @@ func (n *Node) detour(to *peer.Peer) time.Duration {
 	return to.RoundTrip() + to.Queueing() - n.fairTrip(to)
 }
 
-// slowLink reports that a peer answers, and far later than its distance explains, or will once its full machine gets more work.
+// slowLink reports that a peer answers, and far later than its distance explains.
 func (n *Node) slowLink(to *peer.Peer) bool {
-	return to.Lively() && (!n.asQuick(to, "") || to.OnFullerMachine())
+	return to.Lively() && !n.asQuick(to, "")
 }
 
 // asQuick reports that a node's link is about as good as that of the member whose seat it would take.

@@ -1,7 +1,6 @@
 package syncset
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -18,16 +17,12 @@ type load struct {
 	busySince shard.Instant // Zero while it is calm.
 	calmSince shard.Instant // Zero while it is busy.
 	busyAt    map[shard.NodeID]shard.Instant
-	emptier   map[shard.NodeID]shard.Instant // Since when each member has been on a far emptier machine.
 	alibi     alibi
 }
 
-// compare notes how late the other members of a full sync set answer. If all do, the cause is here,
-// unless their machines explain it.
+// compare notes how late the other members of a full sync set answer. If all do, the cause is here.
 func (s *Set) compare() {
 	members, l := s.copy.Config().Members, &s.node.load
-	fuller := func(m shard.Member) bool { return m != s.host.Self && s.host.Peers.Get(m.Node).OnFullerMachine() }
-	telling := len(members) == shard.FullSet && count(members, fuller) < shard.FullSet-1
 	for _, m := range members {
 		if m == s.host.Self {
 			continue
@@ -36,12 +31,7 @@ func (s *Set) compare() {
 		if p.Join(s.copy.ID); p.Busy() {
 			l.busyAt[m.Node] = s.host.Now
 		}
-		if p.OnEmptierMachine() && !p.Busy() {
-			l.emptier[m.Node] = cmp.Or(l.emptier[m.Node], s.host.Now)
-		} else {
-			delete(l.emptier, m.Node)
-		}
-		if telling && (!l.compared || p.Habit() < l.fellows) {
+		if len(members) == shard.FullSet && (!l.compared || p.Habit() < l.fellows) {
 			l.fellows, l.compared = p.Habit(), true
 		}
 	}
@@ -70,15 +60,10 @@ func (p *primary) calm(node *peer.Peer) bool {
 	return !node.Busy() && (!was || p.host.Now.Sub(busyAt) >= overloadAfter/2)
 }
 
-// relieves reports that a member would do better than this busy primary. Work of its own may be a burst,
-// which has to be outlasted. Other programs' work stays behind when the shards move.
+// relieves reports that a member would do better than this busy primary. The cause may be a burst, which has to be outlasted.
+// The planner acts sooner if other programs fill the machine.
 func (p *primary) relieves(o *other) bool {
-	l := &p.node.load
-	if p.inheritedLoad || l.busySince == 0 {
-		return false
-	}
-	since, emptier := l.emptier[o.Node]
-	return emptier && p.host.Now.Sub(max(since, l.busySince, o.since)) >= fullMachineAfter || p.lasted(l.busySince) && p.calm(o.peer)
+	return !p.inheritedLoad && p.lasted(p.node.load.busySince) && p.calm(o.peer)
 }
 
 // shedLoad hands a sound sync set to the nearest secondary that is not busy, if this node cannot keep up (S7).
@@ -97,17 +82,10 @@ func (p *primary) shedLoad() bool {
 	}
 	if !p.toldLoad {
 		p.toldLoad = true
-		p.copy.Note(replica.ShedLoad, heir.Node, p.causeOfLoad())
+		p.copy.Note(replica.ShedLoad, heir.Node, "it has been busy for "+overloadAfter.String())
 	}
 	heir.peer.Send(wire.Control, p.copy.ID, &wire.Handover{Epoch: p.copy.Config().Epoch})
 	return true
-}
-
-func (p *primary) causeOfLoad() string {
-	if p.lasted(p.node.load.busySince) {
-		return "it has been busy for " + overloadAfter.String()
-	}
-	return "other programs fill its machine"
 }
 
 // noteLoss finds out whether the links to both secondaries keep stalling, while this node's steps are on time.

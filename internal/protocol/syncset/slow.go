@@ -59,7 +59,6 @@ func (p *primary) measureDelays() {
 			mayBeLoad := !o.delay.dueToDisk(p.host.Now)
 			o.delay.shared = mayBeLoad && o.peer.SharesLoad(o.since)
 			o.delay.starved = mayBeLoad && p.host.Peers.Load() > 0 && o.peer.Lateness() > o.delay.smooth/4
-			o.delay.squeezed = o.peer.Busy() && o.peer.OnFullerMachine()
 			disks = append(disks, &o.progress)
 		}
 	}
@@ -68,7 +67,7 @@ func (p *primary) measureDelays() {
 	for _, disk := range disks {
 		p.countSpells(disk, disks)
 		switch keepsUp := disk.keepsUpWith(disks); {
-		case keepsUp && (disk.delay.starved || disk.delay.squeezed): // Its delays come and go, so one good moment clears little.
+		case keepsUp && disk.delay.starved: // Its delays come and go, so one good moment clears little.
 			disk.slowFor = max(0, disk.slowFor-Tick/starvedFactor/starvedFactor)
 			p.node.keepsUp(disk.delay)
 		case keepsUp && disk.onlyExcused():
@@ -83,13 +82,13 @@ func (p *primary) measureDelays() {
 }
 
 // noteStarvedPair finds out whether both secondaries are short of processor time, while the primary keeps up with
-// the same writes. They then do not excuse each other. Unless their machines show the cause, that takes as long as among busy nodes.
+// the same writes. They then do not excuse each other. That takes as long as among busy nodes.
 func (p *primary) noteStarvedPair() {
 	busy := func(o *other) bool { return o.stage == listed && o.peer.Busy() }
 	paired := !p.host.Peers.Busy() && count(p.others, busy) == shard.FullSet-1
 	for _, o := range p.others {
 		if o.delay.paired = paired; paired {
-			o.delay.starved = !o.delay.squeezed
+			o.delay.starved = true
 		}
 	}
 }

@@ -24,7 +24,6 @@ type course struct {
 type record struct {
 	boot       shard.BootID
 	wellSince  shard.Instant
-	fullAt     shard.Instant // When it was last on a far fuller machine than this node.
 	seenAt     shard.Instant
 	returnedAt shard.Instant
 	patience   time.Duration // Before its last return.
@@ -57,8 +56,6 @@ func (p *primary) steer() {
 			needed = urgentAfter
 		case to.Busy() || !p.node.asQuick(to, step.Replaces):
 			continue
-		case r.fullAt != 0 && now.Sub(r.fullAt) < fullMemory:
-			needed = 2 * wait // Only a try shows whether the other programs give way.
 		}
 		calm := now.Sub(max(r.wellSince, way.troubledAt)) >= needed && now.Sub(p.adoptedAt) >= stepGap
 		if !calm || !p.started() || p.host.Leaving || p.dismissed(to) || !p.hearsStore() {
@@ -125,9 +122,7 @@ func (n *Node) observe(to *peer.Peer) *record {
 	if r.boot != to.Boot || now.Sub(r.seenAt) > candidateSilence || !to.Answers(candidateSilence) || n.benched(to.Member()) {
 		r.boot, r.wellSince = to.Boot, now
 	}
-	if r.seenAt = now; to.OnFullerMachine() {
-		r.fullAt = now
-	}
+	r.seenAt = now
 	return r
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/volume"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
-	"github.com/cascade-kv/cascade/internal/sys/threads"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -39,7 +38,7 @@ func (n *node) diskNeeds() volume.Needs {
 	return needs
 }
 
-// watchDisk keeps the log, the protocol and the operator informed of the disk. The same step tells of the processors, and tries the lanes.
+// watchDisk keeps the log, the protocol and the operator informed of the disk. The same step tries the lanes.
 func (n *node) watchDisk(ctx context.Context) {
 	var keptUpAt shard.Instant
 	n.volume.Watch(ctx, n.diskNeeds, func(disk wire.DiskStatus) {
@@ -58,7 +57,6 @@ func (n *node) watchDisk(ctx context.Context) {
 		n.diskStatus.Store(&disk)
 		n.engine.step(func(c *core.Core) {
 			c.SetDisk(disk)
-			c.SetContention(wire.Contention(threads.Contention()))
 			c.TryLanes()
 		})
 		if disk.Space != was.Space || (disk.Stalled > 0) != (was.Stalled > 0) {

@@ -1,10 +1,6 @@
 package threads
 
-import (
-	"math"
-	"sync/atomic"
-	"time"
-)
+import "time"
 
 // manner is how a process's threads share processors with others.
 type manner bool
@@ -52,28 +48,10 @@ func (m manner) after(before, now usage) manner {
 	return queued > fullFrom*ran && queued > lived/leastWaitShare
 }
 
-// contention returns how many times as long the threads waited as they ran. A few waits of a process
-// that hardly runs do not show a full machine.
-func (m manner) contention(before, now usage) uint8 {
-	times := (now.queued - before.queued) / (now.ran - before.ran)
-	if m == promptly {
-		times = min(times, fullFrom-1)
-	}
-	return uint8(min(max(times, 0), math.MaxUint8)) // A thread that ends takes its waits with it.
-}
-
-var contention atomic.Uint32
-
-// Contention returns how many times as long the process's threads have lately waited for a processor as they
-// have run, or the machine for its hypervisor, if that is more. It is zero without Govern, outside Linux,
-// and under a policy that an operator has chosen.
-func Contention() uint8 { return uint8(contention.Load()) }
-
 // sharing keeps a process in the manner that suits its machine.
 type sharing struct {
-	manner     manner
-	judged     usage
-	contention uint8
+	manner manner
+	judged usage
 }
 
 // review takes how long the process has lived and run.
@@ -87,5 +65,5 @@ func (s *sharing) review(lived, ran time.Duration) {
 		schedule(s.manner, next)
 		s.manner = next
 	}
-	s.judged, s.contention = now, s.manner.contention(s.judged, now)
+	s.judged = now
 }

@@ -24,21 +24,3 @@ func TestOnlyAFullMachineMakesThreadsTakeTurns(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyAFullMachineShowsAsContention(t *testing.T) {
-	for name, c := range map[string]struct {
-		ran, queued time.Duration // Milliseconds in a second.
-		want        uint8
-	}{
-		"a node that fills its own machine": {1900, 2500, 1},
-		"a quiet one among neighbours":      {20, 120, 3},
-		"a primary on a full machine":       {320, 2400, 7},
-		"one that hardly gets to run":       {2, 2000, 255},
-		"one whose thread has ended":        {20, -500, 0},
-	} {
-		now := usage{time.Second, c.ran * time.Millisecond, c.queued * time.Millisecond}
-		if got := promptly.after(usage{}, now).contention(usage{}, now); got != c.want {
-			t.Errorf("%s: got %d, want %d", name, got, c.want)
-		}
-	}
-}

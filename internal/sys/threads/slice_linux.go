@@ -52,3 +52,17 @@ func queued() (sum time.Duration) {
 	}
 	return sum
 }
+
+// allowedProcessors returns the numbers of those on which the process may run, in order.
+func allowedProcessors() (ids []int64) {
+	var set unix.CPUSet
+	if unix.SchedGetaffinity(os.Getpid(), &set) != nil {
+		return nil
+	}
+	for id, count := 0, set.Count(); len(ids) < count; id++ {
+		if set.IsSet(id) {
+			ids = append(ids, int64(id))
+		}
+	}
+	return ids
+}

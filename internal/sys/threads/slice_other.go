@@ -9,3 +9,5 @@ func schedule(_, _ manner) {}
 func hasUsualPolicy() bool { return false }
 
 func queued() time.Duration { return 0 }
+
+func allowedProcessors() []int64 { return nil }

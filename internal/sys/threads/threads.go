@@ -15,8 +15,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
@@ -54,7 +52,7 @@ func Govern(ctx context.Context) *Governor {
 		g = newGovernor(runtime.GOMAXPROCS(0), runtime.GOMAXPROCS)
 	}
 	go func() {
-		began, adapts, share, stolen := time.Now(), hasUsualPolicy(), new(sharing), new(theft)
+		began, adapts, share := time.Now(), hasUsualPolicy(), new(sharing)
 		alarm := clock.NewAlarm()
 		defer alarm.Close()
 		for at, used := time.Now(), CPU(); ctx.Err() == nil; {
@@ -64,8 +62,6 @@ func Govern(ctx context.Context) *Governor {
 			g.observe(float64(usedNow-used) / float64(now.Sub(at)))
 			if at, used = now, usedNow; adapts {
 				share.review(now.Sub(began), used)
-				stolen.review(now, procfs.DefaultMountPoint)
-				contention.Store(uint32(max(share.contention, stolen.contention())))
 			}
 		}
 	}()
