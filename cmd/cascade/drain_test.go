@@ -70,6 +70,9 @@ func TestClusterMovesToNewNodes(t *testing.T) {
 	o.run(ctx, "drain n9", `error: the cluster has no node "n9"`)
 	o.run(ctx, "remove --region mars", `error: no node has the region "mars"`)
 	o.run(ctx, "rebalance --followers 1", "error: with 3 nodes in service")
+	o.run(ctx, "rebalance --followers mars=1", `error: there is no region "mars"`)
+	o.run(ctx, "rebalance --followers 3,r0=1", "give either one number, or numbers for regions")
+	o.run(ctx, "rebalance --followers r0=x", "is neither a number nor a region with one")
 	o.run(ctx, "rebalance --moves 0", "error: a group must be allowed")
 	o.run(ctx, "rebalance pause --detach", "The order is stored")
 	if err := cluster.Grow(); err != nil {

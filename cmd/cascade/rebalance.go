@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -30,24 +31,23 @@ func newRebalanceCommand() *cobra.Command {
 		Short: "Watch shards move, or change the number of followers and the pace",
 		Long: `The planner forms groups from new nodes and evens out the shards by itself. This
 command changes its policy, and waits until nothing is left to move.` + interruptHelp,
-		Example: "  cascade rebalance\n  cascade rebalance --followers 12\n  cascade rebalance pause",
+		Example: "  cascade rebalance\n  cascade rebalance --followers 12\n  cascade rebalance --followers eu-west=20,us-east=8\n  cascade rebalance pause",
 		Args:    cobra.NoArgs,
 	}
 	var given placement.Policy
+	var followers followersFlag
 	planner, f := newPlannerFlags(cmd), cmd.Flags()
-	f.IntVar(&given.Followers, "followers", 0, "followers of each shard, beside its 3 members")
+	f.Var(&followers, "followers", "followers of each shard, beside its 3 members: in all, or in each region that is named")
 	f.IntVar(&given.Moves, "moves", 0, fmt.Sprintf("shards that one group gives or takes at a time (at first %d)", placement.DefaultMoves))
 	f.Var((*byteSize)(&given.Rate), "rate", fmt.Sprintf("bytes a second at which a node builds new copies (at first 0: from %d to %dMiB, as far as reads stay prompt)",
 		placement.DefaultRate>>20, placement.MostSlackRate>>20))
 	f.DurationVar(&given.ReplaceAfter, "replace-after", 0, fmt.Sprintf("how long a node may be silent before it is replaced (at first %v)", placement.DefaultReplaceAfter))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return planner.orderPolicy(cmd, func(l *placement.Layout) error {
-			policy := l.Policy
-			if f.Changed("followers") {
-				if policy.Followers = given.Followers; policy.Followers == 0 {
-					l.Split()
-				}
+			if err := followers.order(l); err != nil {
+				return err
 			}
+			policy := l.Policy
 			if f.Changed("moves") {
 				policy.Moves = given.Moves
 			}
@@ -120,8 +120,9 @@ func describeRest(progress survey.Progress) (string, error) {
 		return "", fmt.Errorf("the order stands, and the planner goes on once there is disk space on %s; the cluster has %s",
 			survey.Named("node", progress.Full), strings.TrimSuffix(progress.Shares(), "."))
 	}
-	return fmt.Sprintf("At rest: %s\nPolicy: --followers %d --moves %d --rate %dMiB --replace-after %v",
-		progress.Shares(), policy.Followers, policy.Moves, policy.Rate>>20, policy.ReplaceAfter), nil
+	return fmt.Sprintf("At rest: %s\n%sPolicy: --followers %v --moves %d --rate %dMiB --replace-after %v",
+		progress.Shares(), progress.Shortage(), &followersFlag{total: policy.Followers, byRegion: progress.Followers},
+		policy.Moves, policy.Rate>>20, policy.ReplaceAfter), nil
 }
 
 // plannerFlags are those of a command that gives the planner an order.
@@ -149,7 +150,7 @@ func (p *plannerFlags) orderPolicy(cmd *cobra.Command, change func(*placement.La
 // unlessReplaced fails once making the change again would alter the policy.
 func unlessReplaced(change func(*placement.Layout) error, judge verdict) verdict {
 	return func(l *placement.Layout, progress survey.Progress) (string, error) {
-		if again, _ := l.Edit(change); again.Policy != l.Policy {
+		if again, _ := l.Edit(change); again.Policy != l.Policy || !maps.Equal(again.RegionFollowers, l.RegionFollowers) {
 			return "", errors.New(`the order no longer stands, since another has replaced it; see "cascade status"`)
 		}
 		return judge(l, progress)

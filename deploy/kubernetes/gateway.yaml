@@ -51,6 +51,7 @@ spec:
             - gateway
             - --addr=cascade-node-0.cascade-node:7016,cascade-node-1.cascade-node:7016,cascade-node-2.cascade-node:7016
             - --region=r0
+            - --zone=$(ZONE)
             - --max-age=0 # The service spreads a pool over the gateways, and quick reads would miss its own writes.
             - --listen=0.0.0.0:6379
             - --http=0.0.0.0:6380
@@ -58,6 +59,7 @@ spec:
             - --credentials=/etc/cascade
           env:
             - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
+            - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}} # Kubernetes 1.35 copies it from the machine.
           ports:
             - {name: resp, containerPort: 6379}
             - {name: https, containerPort: 6380}

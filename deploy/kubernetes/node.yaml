@@ -60,6 +60,7 @@ spec:
             - --id=$(POD)
             - --host=$(MACHINE)
             - --region=r0
+            - --zone=$(ZONE)
             - --dir=/var/lib/cascade/node
             - --listen=0.0.0.0:7016
             - --resp=0.0.0.0:7017
@@ -70,6 +71,7 @@ spec:
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
+            - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}} # Kubernetes 1.35 copies it from the machine.
             - {name: MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: RUNTIME_DIRECTORY, value: /run/cascade}
           ports:

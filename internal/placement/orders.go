@@ -33,6 +33,8 @@ type Orders struct {
 	Newcomers map[shard.NodeID]bool `json:"newcomers,omitempty"`
 	// Full has the nodes whose disks are nearly full, or too full for what the planner would give them.
 	Full map[shard.NodeID]bool `json:"full,omitempty"`
+	// RegionFollowers is empty unless an operator has given regions their own numbers. It is never changed in place.
+	RegionFollowers RegionFollowers `json:"region_followers,omitempty"`
 	// ContendedHosts has the hosts that roles and reads should avoid. See Layout.Contended. It is never changed in place.
 	ContendedHosts map[string]bool `json:"contended_hosts,omitempty"`
 	// RegionHomes gives runs of slots a region for their primaries.
@@ -57,7 +59,7 @@ func (o Orders) equal(other Orders) bool {
 		maps.Equal(o.Newcomers, other.Newcomers) && maps.Equal(o.Full, other.Full) && o.Basis == other.Basis && o.Levels == other.Levels &&
 		slices.Equal(o.RegionHomes, other.RegionHomes) && slices.Equal(o.ProposedHomes, other.ProposedHomes) &&
 		o.Retagged == other.Retagged && o.Splitting == other.Splitting && maps.Equal(o.HomeWeights, other.HomeWeights) &&
-		maps.Equal(o.ContendedHosts, other.ContendedHosts)
+		maps.Equal(o.ContendedHosts, other.ContendedHosts) && maps.Equal(o.RegionFollowers, other.RegionFollowers)
 }
 
 // Policy is what an operator may change while the cluster runs.
@@ -217,6 +219,9 @@ func (l *Layout) SetPolicy(p Policy) error {
 	}
 	if p.Followers == 0 && l.Policy.Followers > 0 {
 		l.Split()
+	}
+	if p.Followers != l.Policy.Followers {
+		l.RegionFollowers = nil
 	}
 	more := p.Followers > l.Policy.Followers
 	if l.Policy = p; more {

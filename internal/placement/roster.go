@@ -22,8 +22,9 @@ type team struct {
 	crew
 	live  crew // Without the absent.
 	group GroupID
-	afar  bool // Its copies are in two regions, even if one would do for now.
-	empty bool // It holds no shard, so a change of its nodes costs nothing.
+	seats map[shard.Region]int // Its planned members.
+	afar  bool                 // Its copies are in two regions, even if one would do for now.
+	empty bool                 // It holds no shard, so a change of its nodes costs nothing.
 }
 
 func (t *team) enlist(n Node) {
@@ -39,7 +40,7 @@ func newRoster(l *Layout, facts Facts) *roster {
 	r, placed := &roster{Layout: l, facts: facts}, make(map[shard.NodeID]bool, len(l.Nodes))
 	for i := range l.EachGroup {
 		spread := l.spread(i)
-		r.teams = append(r.teams, &team{crew: newCrew(spread), live: newCrew(spread), group: i, afar: l.reachesAfar(i), empty: true})
+		r.teams = append(r.teams, &team{crew: newCrew(spread), live: newCrew(spread), group: i, seats: map[shard.Region]int{}, afar: l.reachesAfar(i), empty: true})
 	}
 	for _, home := range l.Homes {
 		if r.teams[home.Group].empty = false; home.Move.Stage != "" {
@@ -62,6 +63,7 @@ func newRoster(l *Layout, facts Facts) *roster {
 		}
 	}
 	r.markWide()
+	r.countSeats()
 	r.idle = slices.DeleteFunc(l.inService(), func(n Node) bool { return placed[n.ID] || facts != nil && !facts.Answered(n.ID) })
 	slices.SortFunc(r.idle, byPlace)
 	return r
@@ -76,15 +78,11 @@ func (r *roster) open() []*team {
 // a group, and closes the groups that cannot be kept up.
 func (l *Layout) regroup(facts Facts) {
 	l.reviewTransfers(facts)
-	r, size := newRoster(l, facts), l.Policy.groupSize()
+	r := newRoster(l, facts)
 	if r.uniteStuck() {
 		return
 	}
-	nodes := len(r.idle)
-	for _, t := range r.teams {
-		nodes += len(t.nodes)
-	}
-	wanted := min(nodes/size, l.Shards())
+	wanted := r.groupsToForm()
 	r.reopenUpTo(wanted)
 	for extra := wanted - len(r.open()); extra > 0; extra /= 2 {
 		if trial := l.clone(); trial.form(facts, extra) {
@@ -104,9 +102,7 @@ func (l *Layout) regroup(facts Facts) {
 			r.close(t)
 		}
 	}
-	// Drained and dead nodes may come back, so they keep a group open.
-	present := len(slices.DeleteFunc(slices.Clone(l.Nodes), func(n Node) bool { return l.States[n.ID] == Removing }))
-	r.closeDownTo((present + size - 1) / size)
+	r.closeDownTo(r.groupsToKeep())
 	r.closeThin()
 	r.closeFrail()
 }
@@ -243,7 +239,7 @@ func (r *roster) fill() {
 				First(a.wants(n) && len(a.live.nodes) > 0, b.wants(n) && len(b.live.nodes) > 0), First(a.wants(n), b.wants(n)),
 				First(!r.LocalSync && a.steadiedBy(n), !r.LocalSync && b.steadiedBy(n)),
 				First(!a.empty && a.thickenedBy(n), !b.empty && b.thickenedBy(n)),
-				cmp.Compare(a.regions[n.Region], b.regions[n.Region]), cmp.Compare(a.zones[placeOf(n)], b.zones[placeOf(n)]),
+				cmp.Compare(r.share(a, n.Region), r.share(b, n.Region)), cmp.Compare(a.zones[placeOf(n)], b.zones[placeOf(n)]),
 				cmp.Compare(len(a.nodes), len(b.nodes)), cmp.Compare(a.hosts[n.Host], b.hosts[n.Host]),
 			)
 		})
@@ -268,7 +264,7 @@ func (r *roster) short(t *team) bool {
 
 // needy reports that a team may have use for another's node.
 func (r *roster) needy(t *team) bool {
-	return r.short(t) || t.thin() || !r.LocalSync && len(t.regions) < enoughRegions &&
+	return r.short(t) || r.lacksAny(t) || t.thin() || !r.LocalSync && len(t.regions) < enoughRegions &&
 		(frail(t.nodes) || slices.ContainsFunc(r.Nodes, t.widenedBy))
 }
 
@@ -308,7 +304,9 @@ func (r *roster) transferTo(to *team, open []*team, room *space) bool {
 func (r *roster) mayTransfer(n Node, from, to *team) bool {
 	ahead, aheadThere := len(from.nodes)-len(to.nodes), from.regions[n.Region]-to.regions[n.Region]
 	spare := len(from.live.nodes) > r.Policy.groupSize()
-	worthwhile := spare && (r.short(to) || to.thickenedBy(n)) && (to.craves(n) || !to.lame())
+	wanted := r.short(to) && (r.exceeds(from, n.Region) || to.lame()) || to.thickenedBy(n)
+	ordered := r.lacks(to, n.Region) && r.exceeds(from, n.Region) && !r.seated(n.ID)
+	worthwhile := (spare && wanted || ordered) && (to.craves(n) || !to.lame())
 	if to.empty {
 		trades := aheadThere > 1 && to.canRepay(&from.crew)
 		worthwhile = (trades || ahead > 1 && aheadThere > 0 || to.craves(n) && ahead > 0) && (spare || len(from.live.nodes) == len(from.nodes))

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -122,19 +123,26 @@ func (p *planner) guardSyncSet(id shard.ID, members []shard.NodeID) {
 }
 
 // plan puts hosts into waves, and returns too those that absent nodes leave no room for.
-// The hosts in most quotas go first, so that the members do not make a tail of small waves.
+// A wave has one zone of each region, and the zones go in order, so a bad release is found while it is in one.
+// Within a zone, the hosts in most quotas go first, so that the members do not make a tail of small waves.
 func (p *planner) plan(hosts map[string]bool) (waves [][]string, held []string) {
+	places := map[string]placement.Node{} // Any node of each host.
+	for _, n := range p.Layout.Nodes {
+		places[n.Host] = n
+	}
 	held = slices.SortedFunc(maps.Keys(hosts), func(a, b string) int {
-		return cmp.Or(cmp.Compare(len(p.claims[b]), len(p.claims[a])), cmp.Compare(a, b))
+		return cmp.Or(cmp.Compare(places[a].Zone, places[b].Zone), cmp.Compare(len(p.claims[b]), len(p.claims[a])), cmp.Compare(a, b))
 	})
 	for {
 		var wave []string
-		stopping := map[*quota]int{}
+		stopping, zones := map[*quota]int{}, map[shard.Region]shard.Zone{}
 		held = slices.DeleteFunc(held, func(host string) bool {
-			for q, c := range p.claims[host] {
-				if away := q.absent - c.absent + stopping[q]; away > 0 && away+c.nodes > q.limit {
-					return false
-				}
+			place := places[host]
+			if _, chosen := zones[place.Region]; !chosen && p.fits(host, nil) {
+				zones[place.Region] = place.Zone
+			}
+			if zones[place.Region] != place.Zone || !p.fits(host, stopping) {
+				return false
 			}
 			for q, c := range p.claims[host] {
 				stopping[q] += c.nodes - c.absent
@@ -148,4 +156,14 @@ func (p *planner) plan(hosts map[string]bool) (waves [][]string, held []string) 
 		slices.Sort(wave)
 		waves = append(waves, wave)
 	}
+}
+
+// fits reports that a host can stop, along with so many other nodes of each quota.
+func (p *planner) fits(host string, stopping map[*quota]int) bool {
+	for q, c := range p.claims[host] {
+		if away := q.absent - c.absent + stopping[q]; away > 0 && away+c.nodes > q.limit {
+			return false
+		}
+	}
+	return true
 }

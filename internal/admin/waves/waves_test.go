@@ -24,10 +24,17 @@ type fleet struct {
 }
 
 func newFleet(t testing.TB, hosts, perHost, regions, followers, shards int) *fleet {
+	return newZonedFleet(t, hosts, perHost, regions, 0, followers, shards)
+}
+
+func newZonedFleet(t testing.TB, hosts, perHost, regions, zones, followers, shards int) *fleet {
 	var nodes []placement.Node
 	for i := range hosts * perHost {
 		host := i / perHost
 		nodes = append(nodes, placement.Node{ID: shard.NodeID(fmt.Sprint("n", i)), Host: fmt.Sprint("h", host), Region: shard.Region(fmt.Sprint("r", host%regions)), Addr: fmt.Sprint("a:", i)})
+		if zones > 0 {
+			nodes[i].Zone = shard.Zone(fmt.Sprint("z", host/regions%zones))
+		}
 	}
 	layout, err := placement.Plan(placement.Spec{Shards: shards, Nodes: len(nodes), Followers: followers}.WithDefaults(), nodes)
 	if err != nil {
@@ -260,6 +267,35 @@ func BenchmarkAdvance(b *testing.B) {
 	for b.Loop() {
 		if _, err := new(Rollout).Advance(s); err != nil {
 			b.Fatal(err)
+		}
+	}
+}
+
+func TestAWaveStopsOneZoneOfARegionAndFinishesItFirst(t *testing.T) {
+	for _, c := range []struct{ hosts, regions, followers, most int }{{9, 1, 6, 6}, {63, 1, 60, 6}, {3000, 6, 60, 9}} {
+		f, r := newZonedFleet(t, c.hosts, 1, c.regions, 3, c.followers, 96), new(Rollout)
+		reached, count := map[shard.Region]shard.Zone{}, 0
+		for ; ; count++ {
+			left, err := r.Advance(f.survey())
+			if err != nil {
+				t.Fatal(err)
+			} else if left == nil {
+				break
+			}
+			stopping := map[shard.Region]shard.Zone{}
+			for _, n := range f.Nodes {
+				if !slices.Contains(left[0], n.Host) {
+					continue
+				}
+				if zone := stopping[n.Region]; zone != "" && zone != n.Zone || n.Zone < reached[n.Region] {
+					t.Fatalf("%+v: wave %d has %+v, with %v and after %v", c, count, n, stopping, reached)
+				}
+				stopping[n.Region], reached[n.Region] = n.Zone, n.Zone
+			}
+			f.restart(t, left[0])
+		}
+		if t.Logf("%+v: %d waves", c, count); count > c.most {
+			t.Errorf("%+v: %d waves", c, count)
 		}
 	}
 }

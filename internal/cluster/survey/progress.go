@@ -24,8 +24,13 @@ type Progress struct {
 	Full    []shard.NodeID                   `json:"full"`     // Their disks hold a step back.
 	Silent  []shard.NodeID                   `json:"silent"`   // They do not answer, and no operator has retired them.
 	Short   []shard.ID                       `json:"short"`    // They lack a member, which keeps a node from leaving their group.
+	// Followers is what was ordered for each region, and Lacking how many more nodes that takes there.
+	Followers placement.RegionFollowers `json:"region_followers,omitempty"`
+	Lacking   map[shard.Region]int      `json:"lacking,omitempty"`
 	// Layouts has the version of each node that answers. It is zero for one that is starting.
 	Layouts map[shard.NodeID]shard.LayoutVersion `json:"-"`
+	// Contended has the hosts that roles and reads avoid.
+	Contended []string `json:"contended_hosts,omitempty"`
 	// Held says that moves are due, and that the silent nodes keep them from starting.
 	Held bool `json:"moves_held"`
 	// Unserved counts the copies that those in Filling have yet to serve.
@@ -61,6 +66,7 @@ type Departure struct {
 func (s *Survey) Progress() Progress {
 	l := s.Layout
 	p := Progress{Layout: l.Version, Policy: l.Policy, States: l.States, Full: slices.Sorted(maps.Keys(l.Full))}
+	p.Followers, p.Lacking, p.Contended = l.RegionFollowers, l.LackingFollowers(), slices.Sorted(maps.Keys(l.ContendedHosts))
 	shards, seats := make([]int, len(l.Groups)), map[shard.NodeID]int{}
 	for i, home := range l.Homes {
 		id := shard.ID(i)
@@ -213,11 +219,21 @@ func (p Progress) Print(w io.Writer) {
 		{"Waiting for a third member, so start or add a node", Named("shard", p.Short)},
 		{"Drained", Named("node", in(placement.Drained))}, {"Given up as dead", Named("node", in(placement.Dead))},
 		{"Returning to the planned members once all is calm", Named("shard", p.Astray)},
+		{"Short of processor time, so roles and reads go elsewhere", Named("host", p.Contended)},
 	} {
 		if list[1] != "" {
 			line("%s: %s.", list[0], list[1])
 		}
 	}
+	fmt.Fprint(w, p.Shortage())
+}
+
+// Shortage has a line for each region that lacks nodes for its followers.
+func (p Progress) Shortage() (lines string) {
+	for _, region := range slices.Sorted(maps.Keys(p.Lacking)) {
+		lines += fmt.Sprintf("For %s of each shard in %s, start %s there.\n", count(p.Followers[region], "follower"), region, count(p.Lacking[region], "more node"))
+	}
+	return lines
 }
 
 // Shares says how the shards are spread.

@@ -58,7 +58,7 @@ type sighting struct {
 	copies      map[shard.ID]*wire.AlikeCopies
 	disk        placement.Disk
 	traffic     wire.Traffic
-	rates       map[shard.ID]float64 // In reads a second.
+	rates       map[shard.ID]rate
 	times       wire.ProcessorTimes
 	use         *placement.ProcessorUse // Nil until it is known.
 
@@ -204,39 +204,9 @@ func (s *Scout) take(seen *sighting, pulse *wire.Pulse) {
 	seen.takeTimes(pulse.Times)
 }
 
-// takeTraffic turns a node's totals into rates. A write costs every copy about
-// as much as a read costs one.
-func (s *Scout) takeTraffic(seen *sighting, totals wire.Traffic) {
-	if totals.Period < seen.traffic.Period {
-		seen.traffic = wire.Traffic{} // It restarted.
-	}
-	period := totals.Period - seen.traffic.Period
-	if period < minRatePeriod {
-		return
-	}
-	seen.rates = map[shard.ID]float64{}
-	add := func(t *wire.Traffic, sign float64) {
-		for id, load := range t.Loads() {
-			if int(id) < len(s.sizes) {
-				seen.rates[id] += sign * float64(load.Reads+load.Writes*uint64(len(s.layout.Holders(id)))) / period.Seconds()
-			}
-		}
-	}
-	add(&totals, +1)
-	add(&seen.traffic, -1)
-	seen.traffic = totals
-}
-
 // weigh gives a shard's size and its load half of its weight each.
 func (s *Scout) weigh(now time.Time) {
-	rates, shards := make([]float64, len(s.sizes)), float64(len(s.sizes))
-	for _, n := range s.layout.Nodes {
-		if seen := s.nodes[n.ID]; seen != nil {
-			for id, rate := range seen.rates {
-				rates[id] += max(rate, 0)
-			}
-		}
-	}
+	rates, shards := s.shardRates(), float64(len(s.sizes))
 	if s.loads == nil {
 		s.loads, s.firstWeighedAt = rates, now
 	}

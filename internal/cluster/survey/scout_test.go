@@ -65,3 +65,43 @@ func TestAScoutTimesANodeFromItsLastNewCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardWeighsWhatItCostsAFollowerOfTheBusiestRegion(t *testing.T) {
+	layout := &placement.Layout{Homes: []placement.Home{{Group: 0}, {Group: 1}}, Groups: make([]placement.Group, 2)}
+	s := &Scout{layout: layout, nodes: map[shard.NodeID]*sighting{}, sizes: make([]float64, 2)}
+	// Both shards get 6,000 reads a second, on as many nodes. Most of the second's are in the region with one.
+	for i, reads := range []float64{2000, 2000, 2000, 500, 500, 5000} {
+		node := placement.Node{ID: shard.NodeID(rune('a' + i)), Region: []shard.Region{"large", "large", "small"}[i%3]}
+		layout.Nodes, layout.Groups[i/3].Nodes = append(layout.Nodes, node), append(layout.Groups[i/3].Nodes, node.ID)
+		s.nodes[node.ID] = &sighting{rates: map[shard.ID]rate{shard.ID(i / 3): {reads: reads}}}
+	}
+	if rates := s.shardRates(); rates[1] != 2.5*rates[0] {
+		t.Errorf("the shards have the loads %v", rates)
+	}
+}
+
+func TestAScoutTurnsTimesIntoAUseAndStartsAgainAfterARestart(t *testing.T) {
+	var seen sighting
+	times := wire.ProcessorTimes{Processors: "p", Count: 2, Lived: time.Hour, Ran: time.Minute, Worked: time.Hour}
+	seen.takeTimes(times)
+	times.Lived, times.Ran, times.Queued = times.Lived+2*time.Second, times.Ran+time.Second, 4*time.Second
+	times.Worked, times.Stolen = times.Worked+2*time.Second, time.Second
+	seen.takeTimes(times)
+	if want := (placement.ProcessorUse{Processors: "p", Count: 2, Ran: 0.5, Queued: 2, Taken: 0.75, Stolen: 0.25}); seen.use == nil || *seen.use != want {
+		t.Fatalf("got %+v, want %+v", seen.use, want)
+	}
+	times.Lived = time.Second
+	if seen.takeTimes(times); seen.use != nil {
+		t.Errorf("after a restart, got %+v", seen.use)
+	}
+}
+
+func TestAMachineThatStaysFullIsAWarning(t *testing.T) {
+	s := New(&placement.Layout{Nodes: []placement.Node{{ID: "a"}, {ID: "b"}}})
+	s.Add(&wire.NodeStatus{Node: "a", Fullness: 0.55})
+	s.Add(&wire.NodeStatus{Node: "b", Fullness: 0.65})
+	problems := s.Problems()
+	if len(problems) != 1 || problems[0].Severity != Warning || len(problems[0].Nodes) != 1 || problems[0].Nodes[0] != "b" {
+		t.Errorf("got %+v", problems)
+	}
+}

@@ -180,7 +180,7 @@ func (p Problem) Where() string {
 }
 
 // Named lists shards or nodes in words, and shortens a long list.
-func Named[T shard.ID | shard.NodeID](noun string, all []T) string {
+func Named[T shard.ID | ~string](noun string, all []T) string {
 	var names []string
 	for _, name := range all[:min(len(all), maxNamed)] {
 		names = append(names, fmt.Sprint(name))

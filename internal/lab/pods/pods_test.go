@@ -126,6 +126,7 @@ func (p *pod) start(t *testing.T, all []*pod, secrets auth.Master) {
 	cgroups := machinetest.Root(t, "0::/\n", machinetest.Version2, map[string]string{"memory.max": fmt.Sprint(limit)})
 	p.Argv = []string{"env", machine.RootVariable + "=" + cgroups}
 	fields := map[string]string{"metadata.name": p.Name, "metadata.namespace": namespace, "spec.nodeName": "under-" + p.Name}
+	fields["metadata.labels['topology.kubernetes.io/zone']"] = fmt.Sprint("zone-", p.Name[len(p.Name)-1]%3)
 	var variables []string
 	for _, v := range p.Env {
 		value := v.Value + fields[v.ValueFrom.FieldRef.FieldPath]

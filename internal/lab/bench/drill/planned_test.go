@@ -15,6 +15,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
@@ -37,6 +38,32 @@ func BenchmarkDoubling(b *testing.B) {
 		must(b, err)
 		must(b, c.Grow())
 		awaitDoubled(b, load)
+	})
+}
+
+// BenchmarkRegionDoubling has two groups in two regions, and doubles their followers in the region that the load comes from.
+func BenchmarkRegionDoubling(b *testing.B) {
+	const nodes, doubled = 18, 6
+	c := devclustertest.Start(b, devcluster.Options{Nodes: nodes, Followers: nodes/2 - shard.FullSet, Regions: 2, Shards: bench.SliceShards, Spares: 2 * doubled})
+	region := c.Nodes[0].Region
+	c.Spares = slices.DeleteFunc(c.Spares, func(n *devcluster.Node) bool { return n.Region != region })
+	load := startPlain(b, c.Addr(), nodes, nil)
+	before := load.Open(noLag(load))
+	must(b, clock.Sleep(b.Context(), plannedCalm))
+	measureChange(b, load, before, func() {
+		store, err := control.Dial(control.Options{Endpoints: c.ControlAddrs, Cluster: load.Observer().Layout().Cluster})
+		must(b, err)
+		defer store.Close()
+		ordered, err := store.Order(b.Context(), func(l *placement.Layout) error {
+			return l.SetRegionFollowers(placement.RegionFollowers{region: doubled})
+		})
+		must(b, err)
+		b.ReportMetric(float64(ordered.LackingFollowers()[region]), "nodes-lacking")
+		must(b, c.Grow())
+		awaitLayout(b, load, func(l *placement.Layout) bool {
+			grouped := len(l.Groups) == 2 && len(l.Groups[0].Nodes)+len(l.Groups[1].Nodes) == len(c.Nodes)
+			return grouped && len(l.LackingFollowers()) == 0 && len(l.Unsettled()) == 0
+		})
 	})
 }
 
