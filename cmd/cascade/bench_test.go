@@ -34,6 +34,7 @@ func TestBenchRefusesBadFlagsBeforeItStartsAnything(t *testing.T) {
 		"--addr a:1 --part 1/2 --region a --start 5 --out x --stages 0": "each stage",
 		"merge no-such-file":                  "no-such-file",
 		"--fault other":                       "kill-primary",
+		"--fault lose-zone":                   "several zones",
 		"--fault lose-region":                 "several regions",
 		"--fault kill-follower --followers 0": "with followers",
 

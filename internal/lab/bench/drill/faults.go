@@ -37,6 +37,7 @@ type Fault struct {
 	choose   func(*scene) []shard.NodeID
 	harm     func(*incident) harm.Harm
 	regional bool          // The victims' clients go with them.
+	zonal    bool          // It needs zones.
 	controls int           // The fewest members that the control store needs. If any, one vanishes with the victims.
 	calm     time.Duration // Measured before each fault, to compare with.
 }
@@ -49,6 +50,7 @@ var faults = []Fault{
 	{Name: "slow-secondary", Hold: memberHold, choose: (*scene).secondary, harm: always(harm.SlowDisk(slowSync))},
 	{Name: "slow-primary-disk", Hold: memberHold, choose: (*scene).primary, harm: always(harm.SlowDisk(slowSync))},
 	{Name: "lose-region", Hold: treeHold, choose: (*scene).primaryRegion, harm: always(harm.Vanish), regional: true, controls: regionControls},
+	{Name: "lose-zone", Hold: treeHold, choose: (*scene).memberZone, harm: always(harm.Vanish), zonal: true, controls: regionControls},
 	{Name: "stall-interior", Hold: treeHold, choose: (*scene).interior, harm: always(harm.Pause)},
 	{Name: "stall-head", Hold: treeHold, choose: (*scene).head, harm: always(harm.Pause)},
 	{Name: "slow-parent", Hold: treeHold, choose: (*scene).interior, harm: slowForwarding},
@@ -84,6 +86,8 @@ func (f Fault) Fit(shape devcluster.Options) (devcluster.Options, error) {
 	switch {
 	case f.regional && (shape.Regions == 1 || shape.Regions == 0 && shape.WAN == ""):
 		return shape, fmt.Errorf("%s needs several regions: give --regions or --wan", f.Name)
+	case f.zonal && shape.Zones < 2:
+		return shape, fmt.Errorf("%s needs several zones: give --zones", f.Name)
 	case shape.Controls < f.controls:
 		return shape, fmt.Errorf("%s needs at least %d control members, not %d", f.Name, f.controls, shape.Controls)
 	case shape.Followers == devcluster.NoFollowers || shape.Nodes == shard.FullSet:

@@ -96,6 +96,17 @@ func (s *scene) head() []shard.NodeID {
 
 func (s *scene) primaryRegion() []shard.NodeID { return s.regionOf(s.primary()) }
 
+// memberZone chooses a member, and every node in its zone.
+func (s *scene) memberZone() (all []shard.NodeID) {
+	member := s.one(s.members())[0]
+	for _, n := range s.Layout.Nodes {
+		if s.Layout.SameZone(n.ID, member) {
+			all = append(all, n.ID)
+		}
+	}
+	return all
+}
+
 // outlyingRegion chooses a region with no member, or else one without the primary.
 func (s *scene) outlyingRegion() []shard.NodeID {
 	for _, avoid := range [][]shard.NodeID{s.members(), s.primary()} {
