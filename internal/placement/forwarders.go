@@ -49,7 +49,7 @@ func (l *Layout) Forwarders(group GroupID, region shard.Region) (order []shard.N
 			leaves = append(leaves, n)
 		}
 	}
-	near = append(leaves, feeding...)
+	near = slices.Concat(leaves, feeding)
 	turns, counts := map[shard.NodeID]int{}, map[string]int{} // A node's turn is how many better ones its host has.
 	for _, n := range near {
 		turns[n.ID] = counts[n.Host]

@@ -19,13 +19,13 @@ type ProcessorTimes struct {
 
 // Since returns the times after an earlier reading. It reports false if the process has restarted or has other processors.
 func (t ProcessorTimes) Since(before ProcessorTimes) (ProcessorTimes, bool) {
-	comparable := t.Count > 0 && t.Processors == before.Processors && t.Lived >= before.Lived
+	same := t.Count > 0 && t.Processors == before.Processors && t.Lived >= before.Lived
 	t.Lived -= before.Lived
 	t.Ran = max(0, t.Ran-before.Ran)
 	t.Queued = max(0, t.Queued-before.Queued) // A thread that ends takes its waits with it.
 	t.Worked -= before.Worked
 	t.Stolen -= before.Stolen
-	return t, comparable
+	return t, same
 }
 
 // Taken returns the share of the processors' time that was not idle.

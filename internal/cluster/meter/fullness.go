@@ -36,7 +36,7 @@ func (f *Fullness) Note(now wire.ProcessorTimes) {
 		f.readings = f.readings[1:]
 	}
 	f.share = 0
-	if times, comparable := now.Since(f.readings[0]); comparable && times.Lived >= FullnessOver {
+	if times, same := now.Since(f.readings[0]); same && times.Lived >= FullnessOver {
 		f.share = times.Taken()
 	}
 }

@@ -20,9 +20,9 @@ const (
 
 // takeTimes turns a node's totals into a use.
 func (seen *sighting) takeTimes(totals wire.ProcessorTimes) {
-	t, comparable := totals.Since(seen.times)
+	t, same := totals.Since(seen.times)
 	switch {
-	case !comparable:
+	case !same:
 		seen.times, seen.use = totals, nil
 	case t.Lived >= minUsePeriod:
 		period := t.Lived.Seconds()
