@@ -59,12 +59,13 @@ the first start's shape flags, or none of them.`,
 				if err != nil {
 					return err
 				}
-				return control.RunPlanner(cmd.Context(), control.Options{Endpoints: external, Credentials: credentials}, member.Spec, member.Logger)
+				store := control.Options{Endpoints: external, Credentials: credentials, NoSnapshotRestores: member.NoSnapshotRestores}
+				return control.RunPlanner(cmd.Context(), store, member.Spec, member.Logger)
 			}
 			return control.Serve(cmd.Context(), member)
 		},
 	}
-	cmd.AddCommand(newFoundCommand(), newMembersCommand(), newAbandonCommand())
+	cmd.AddCommand(newFoundCommand(), newMembersCommand(), newAbandonCommand(), newSetCommand())
 	f := cmd.Flags()
 	f.StringVar(&member.Dir, "dir", "cascade-control", "`folder` for this member's data")
 	f.StringVar(&member.Name, "name", control.DefaultName, "this member's name in --members")
@@ -79,6 +80,7 @@ the first start's shape flags, or none of them.`,
 	f.IntVar(&spec.Fanout, "fanout", placement.DefaultFanout, "children of each node in a tree")
 	f.IntVar(&spec.SyncSets, "sync-sets", placement.DefaultSyncSets, "sync sets in each group of nodes")
 	f.BoolVar(&spec.LocalSync, "local-sync", false, localSyncHelp)
+	f.BoolVar(&member.NoSnapshotRestores, noRestoresFlag, false, noRestoresHelp)
 	homesFlag(cmd, &spec.Homes)
 	f.StringVar(&regions, "regions", "", "JSON `file` of the round trips between regions")
 	return cmd

@@ -38,6 +38,7 @@ func addShapeFlags(cmd *cobra.Command, o *devcluster.Options) {
 	f.IntVar(&o.Fanout, "fanout", 0, "children of each node in a tree (default 8)")
 	f.IntVar(&o.SyncSets, "sync-sets", 0, "sync sets in each group of nodes (default 1)")
 	f.BoolVar(&o.LocalSync, "local-sync", false, localSyncHelp)
+	f.BoolVar(&o.NoSnapshotRestores, noRestoresFlag, false, noRestoresHelp)
 	homesFlag(cmd, &o.Homes)
 	f.StringVar(&o.WAN, "wan", "", wanHelp)
 	f.Var((*byteSize)(&o.Memory), "memory", memoryHelp)

@@ -48,6 +48,20 @@ func allowedAtOnce(*placement.Layout, survey.Progress) (string, error) {
 
 // untilForbidden waits for the nodes, since a primary without the order goes on in one region.
 func untilForbidden(patience time.Duration) verdict {
+	return untilHeard(patience, orderWords{
+		effect: "writes need two regions", done: "Writes need two regions again.", meanwhile: "writes may still be confirmed in one region",
+	})
+}
+
+// orderWords describe an order that each node follows by itself.
+type orderWords struct {
+	done      string // A sentence for when all nodes have it.
+	effect    string // What holds on a node that has it,
+	meanwhile string // and on one that does not.
+}
+
+// untilHeard waits until every node that answers has the layout with an order.
+func untilHeard(patience time.Duration, says orderWords) verdict {
 	var ordered shard.LayoutVersion
 	var began time.Time
 	return func(l *placement.Layout, progress survey.Progress) (string, error) {
@@ -72,12 +86,12 @@ func untilForbidden(patience time.Duration) verdict {
 		}
 		switch {
 		case len(behind)+len(unknown) == 0:
-			return "Writes need two regions again.", nil
+			return says.done, nil
 		case len(behind) == 0:
-			return fmt.Sprintf("The order is stored, and writes need two regions wherever it has arrived. That is unknown for %s, for lack of an answer.", survey.Named("node", unknown)), nil
+			return fmt.Sprintf("The order is stored, and %s wherever it has arrived. That is unknown for %s, for lack of an answer.", says.effect, survey.Named("node", unknown)), nil
 		case time.Since(began) < patience:
 			return "", nil
 		}
-		return "", fmt.Errorf("the order stands, but has not reached %s, where writes may still be confirmed in one region; check the links to the control store", survey.Named("node", behind))
+		return "", fmt.Errorf("the order stands, but has not reached %s, where %s; check the links to the control store", survey.Named("node", behind), says.meanwhile)
 	}
 }

@@ -43,6 +43,7 @@ Scenarios:
 	flags.StringVar(&o.Addr, "addr", "", "use the running cluster with a node at this HOST:PORT")
 	credentialsFlag(cmd, &o.Credentials)
 	flags.BoolVar(&o.Cluster.Secure, "secure", false, secureHelp)
+	flags.BoolVar(&o.Cluster.NoSnapshotRestores, noRestoresFlag, false, noRestoresHelp)
 	flags.BoolVar(&o.Keep, "keep", false, "keep the logs and the history after a pass too")
 	flags.StringVar(&o.Scenario, "scenario", faults.Random, "the faults to cause, repeated until the duration is over")
 	flags.IntVar(&o.Cluster.Nodes, "nodes", 0, "nodes to start (default: what suits the scenario)")
@@ -53,7 +54,7 @@ Scenarios:
 	flags.StringVar(&o.Cluster.WAN, "wan", "", "a file of delays between regions")
 	flags.IntVar(&o.Cluster.BasePort, "base-port", 0, "the first port to use (default: a free range)")
 	flags.Var((*byteSize)(&o.Cluster.Memory), "memory", memoryHelp)
-	for _, own := range []string{"scenario", "nodes", "shards", "regions", "fanout", "gateways", "wan", "base-port", "memory", "secure"} {
+	for _, own := range []string{"scenario", "nodes", "shards", "regions", "fanout", "gateways", "wan", "base-port", "memory", "secure", noRestoresFlag} {
 		cmd.MarkFlagsMutuallyExclusive("addr", own)
 	}
 	cmd.AddCommand(newVerifyRecordCommand(), newVerifyCheckCommand())

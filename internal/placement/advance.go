@@ -48,6 +48,7 @@ func (l *Layout) Advance(facts Facts, arriving bool) {
 	l.advanceMoves(facts)
 	l.releaseNodes(facts)
 	l.noticeDeaths(facts)
+	l.reviewExcused(facts)
 	if !l.Policy.Paused && !arriving {
 		l.drainLaggards(facts)
 		l.regroup(facts)

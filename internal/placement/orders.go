@@ -37,6 +37,8 @@ type Orders struct {
 	RegionFollowers RegionFollowers `json:"region_followers,omitempty"`
 	// ContendedHosts has the hosts that roles and reads should avoid. See Layout.Contended. It is never changed in place.
 	ContendedHosts map[string]bool `json:"contended_hosts,omitempty"`
+	// Excused has the nodes that have long been silent, and so are no witnesses of new configs. It needs shard.Level5.
+	Excused map[shard.NodeID]bool `json:"excused,omitempty"`
 	// RegionHomes gives runs of slots a region for their primaries.
 	RegionHomes shard.Homes `json:"region_homes,omitempty"`
 	// ProposedHomes have their names and slots, but give no tags yet.
@@ -58,6 +60,7 @@ func (o Orders) equal(other Orders) bool {
 	return o.Policy == other.Policy && maps.Equal(o.States, other.States) && maps.Equal(o.Transfers, other.Transfers) &&
 		maps.Equal(o.Newcomers, other.Newcomers) && maps.Equal(o.Full, other.Full) && o.Basis == other.Basis && o.Levels == other.Levels &&
 		slices.Equal(o.RegionHomes, other.RegionHomes) && slices.Equal(o.ProposedHomes, other.ProposedHomes) &&
+		maps.Equal(o.Excused, other.Excused) &&
 		o.Retagged == other.Retagged && o.Splitting == other.Splitting && maps.Equal(o.HomeWeights, other.HomeWeights) &&
 		maps.Equal(o.ContendedHosts, other.ContendedHosts) && maps.Equal(o.RegionFollowers, other.RegionFollowers)
 }
@@ -75,6 +78,10 @@ type Policy struct {
 	// that time are lost if this region goes too. Turn it on for such an outage, or in a cluster of two regions
 	// that must outlast one with no operator. See journal/enough-disks.md.
 	OneRegion bool `json:"one_region,omitempty"`
+	// SnapshotRestores, as NoRestores, lets one member's disk recover a shard after a loss of power, whichever nodes stay
+	// away. It gains no speed. It is off because a snapshot that is then restored in place can lose confirmed writes unseen. Turn it
+	// on where no such restore can happen, as on local disks. It needs shard.Level5. See journal/what-a-recovery-waits-for.md.
+	SnapshotRestores Restores `json:"snapshot_restores,omitempty"`
 }
 
 // Policy returns the policy that a cluster of this shape starts with.
@@ -128,6 +135,7 @@ func (l *Layout) clone() *Layout {
 	next := *l
 	next.Nodes, next.Groups, next.Homes = slices.Clone(l.Nodes), slices.Clone(l.Groups), slices.Clone(l.Homes)
 	next.States, next.Transfers, next.Newcomers, next.Full = writable(l.States), writable(l.Transfers), writable(l.Newcomers), writable(l.Full)
+	next.Excused = writable(l.Excused)
 	return &next
 }
 

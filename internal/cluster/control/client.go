@@ -50,6 +50,8 @@ type Options struct {
 	Frugal bool
 	// Machine goes with a node's registration.
 	Machine shard.MachineID
+	// NoSnapshotRestores makes a planner turn that setting on, unless an operator has turned it off. See placement.Policy.
+	NoSnapshotRestores bool
 
 	recognize recognizer // Dial sets it.
 

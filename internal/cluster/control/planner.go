@@ -39,6 +39,8 @@ type planner struct {
 	stuck   string // The last reason logged for having no plan.
 	outside bool   // Someone else runs its etcd.
 
+	noRestores bool // See Options.NoSnapshotRestores.
+
 	credentials *auth.Credentials
 	scout       *survey.Scout // It outlasts a failed call, and so do the silences that it has timed.
 	scouted     shard.ClusterID
@@ -76,7 +78,7 @@ func runPlanner(ctx context.Context, store Options, spec *placement.Spec, log *s
 		return err
 	}
 	defer client.Close()
-	p := &planner{client: client, log: log, credentials: store.Credentials, allRun: store.allRun}
+	p := &planner{client: client, log: log, credentials: store.Credentials, allRun: store.allRun, noRestores: store.NoSnapshotRestores}
 	if p.allRun == nil {
 		p.allRun = (*survey.Scout).AllRun
 	}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 const (
@@ -26,8 +27,7 @@ const (
 )
 
 // ErrUnvouched reports a swap that waits for more nodes to vouch for the store.
-var ErrUnvouched = errors.New("the control store restarted, and the nodes that would know if it has gone back " +
-	"have not answered since; start them, or `cascade remove` followers that are gone for good, and if the wait lasts, run `cascade recover`")
+var ErrUnvouched = errors.New(wire.Unvouched)
 
 // Restart names one start of a member from its old folder, while the others had no quorum without it.
 // A disk that was rolled back in place looks like any other, so after each such start the

@@ -39,6 +39,9 @@ func (p *planner) tend(ctx context.Context, layout *placement.Layout, known map[
 		p.scout, p.scouted = survey.NewScout(layout, p.credentials), layout.Cluster
 	}
 	s := &steward{planner: p, layout: layout, scout: p.scout}
+	if p.noRestores && layout.Policy.SnapshotRestores == placement.RestoresPossible {
+		p.log.Warn(`--no-snapshot-restores is not used, since "cascade control set" has turned it off`)
+	}
 	ordered := make(chan *placement.Layout, 1)
 	go p.client.WatchLayout(ctx, layout, func(l *placement.Layout) { keepLatest(ordered, l) })
 	calls, err := p.attend(ctx)
@@ -111,6 +114,9 @@ func (s *steward) round(ctx context.Context, nodes []placement.Node, known map[s
 		if l.Policy == (placement.Policy{}) { // An earlier release made the layout.
 			l.Policy = s.spec.Policy()
 		}
+		if s.noRestores && l.Policy.SnapshotRestores == "" {
+			_ = l.SetRestores(placement.NoRestores) // A later round repeats it, if the feature level is too low.
+		}
 		l.Advance(s.scout, arriving)
 		return nil
 	})
@@ -167,6 +173,11 @@ func (s *steward) describe(old *placement.Layout, change placement.Change) {
 	for host := range old.ContendedHosts {
 		if !s.layout.ContendedHosts[host] {
 			log.Info("a host has processor time again", "host", host)
+		}
+	}
+	for node := range s.layout.Excused {
+		if !old.Excused[node] {
+			log.Info("a node is silent, so recoveries will not wait for it", "node", node)
 		}
 	}
 	for _, node := range change.Gone {

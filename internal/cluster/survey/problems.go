@@ -74,6 +74,7 @@ func (s *Survey) Problems() []Problem {
 	for id := range shard.ID(s.Layout.Shards()) {
 		s.examineSyncSet(f, id, spread)
 		s.examineHosts(f, id)
+		s.examineRecovery(f, id)
 		s.examineCopies(f, id)
 	}
 	slices.SortStableFunc(f.problems, func(a, b Problem) int { return cmp.Compare(a.Severity, b.Severity) })
@@ -156,6 +157,8 @@ func (s *Survey) examineControl(f *findings, node shard.NodeID) {
 	switch {
 	case status == nil:
 		return
+	case wire.SameCause(status.Store.Trouble, wire.Unvouched) && !s.Layout.TrustsDisks():
+		f.add(finding{Warning, ControlStoreUnusable, "no sync set can change: " + status.Store.Trouble, noRestoresAdvice}, node)
 	case status.Store.Trouble != "":
 		f.add(finding{Warning, ControlStoreUnusable, "no sync set can change: " + status.Store.Trouble, rebuildAdvice}, node)
 	case status.Store.Refusal == wire.MajorityLost:
@@ -220,7 +223,7 @@ func (s *Survey) examineCopy(f *findings, node shard.NodeID, id shard.ID, severi
 		if c.Serving {
 			alert = NeedsAttention
 		}
-		f.add(finding{severity, alert, c.Problem, "The copy carries on by itself once this is put right. The node's log has more."}, node, id)
+		f.add(finding{severity, alert, c.Problem, s.adviceOn(c.Problem)}, node, id)
 	case !c.Serving:
 		f.add(finding{Warning, CopiesStale, "a copy has no fresh proof, and refuses reads",
 			`"cascade locate KEY" shows the tree. Clients read from other copies meanwhile.`}, node, id)

@@ -80,6 +80,9 @@ func (c *Cluster) describe(o Options, s settings) {
 		if s.Spec.LocalSync {
 			p.Argv = append(p.Argv, "--local-sync")
 		}
+		if o.NoSnapshotRestores {
+			p.Argv = append(p.Argv, "--no-snapshot-restores")
+		}
 		for _, region := range s.Spec.Homes {
 			p.flags("homes", string(region))
 		}

@@ -43,6 +43,8 @@ type Options struct {
 	Homes     []shard.Region // As in placement.Spec. A cluster that is run again may get more.
 	WAN       string         // A profile of delays between regions.
 	Controls  int            // Members of the control store. Default: one.
+	// NoSnapshotRestores gives the control members that flag. See placement.Policy. The cluster remembers the setting.
+	NoSnapshotRestores bool
 	// BasePort is the first of 4*Nodes+16 ports. A new cluster without one takes
 	// DefaultPort, and without that a range that is free.
 	BasePort    int

@@ -82,6 +82,7 @@ func newCluster(seed Seed, s shape, trace io.Writer) (*cluster, error) {
 		n.start()
 	}
 	c.store.bootstrap()
+	c.drawWaits()
 	if seed&scantRoom != 0 {
 		room := seed.stream("room")
 		c.keepGivingUp(room, pick(room.rng, 100*time.Millisecond, time.Second, 4*time.Second))

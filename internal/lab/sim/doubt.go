@@ -47,7 +47,10 @@ func (p *process) noteDoubt() {
 // whole reports that a member's node runs, and has every reason to know that its disk has not gone back.
 func (c *cluster) whole(id shard.ID, m shard.Member) bool {
 	n := c.byID[m.Node]
-	return n.process != nil && slices.Contains(n.disk.noted, m.Boot) && !n.process.mayDoubt() && slices.Contains(c.survivors(id), n)
+	if n.process == nil || !slices.Contains(c.survivors(id), n) {
+		return false
+	}
+	return c.trustsDisks() || slices.Contains(n.disk.noted, m.Boot) && !n.process.mayDoubt()
 }
 
 // provesWhole reports that some member of a shard is whole.
@@ -60,7 +63,7 @@ func (c *cluster) provesWhole(id shard.ID) bool {
 func (c *cluster) mayHaveGoneBackWithStore(id shard.ID) bool {
 	config, holders := c.store.config(id), c.holders(id)
 	doubted := func(m shard.Member) bool { return !c.whole(id, m) && !slices.Contains(c.store.visitors, m) }
-	if c.store.inQuestion == 0 || !slices.ContainsFunc(config.Members, doubted) {
+	if c.store.inQuestion == 0 || c.trustsDisks() || !slices.ContainsFunc(config.Members, doubted) {
 		return false
 	}
 	down := func(node shard.NodeID) bool { return c.byID[node].process == nil }

@@ -116,6 +116,8 @@ func (s *story) fact(name string) string {
 		return string(config.Primary().Node)
 	case "members":
 		return nameList(shard.Nodes(config.Members))
+	case "witnesses":
+		return nameList(s.store.witnesses[0][config.Epoch])
 	case "size":
 		return strconv.Itoa(len(config.Members))
 	case "epoch":

@@ -53,6 +53,9 @@ func (s *store) sound() bool { return !s.lost && len(s.forgotten) == 0 }
 
 func (s *store) sabotage() {
 	most := pick(s.cluster.rng, 0, 1, 1, 5)
+	if s.cluster.seed&noRestores != 0 {
+		most = 0
+	}
 	s.restart(func([]shard.Config) int { return s.cluster.rng.IntN(most + 1) })
 	s.lost = s.lost || s.cluster.chance(0.15)
 }

@@ -9,6 +9,18 @@ func (c *Core) WasAway() { c.host.NoticeAbsence() }
 // machine's memory must not vouch for the disk to a later run.
 func (c *Core) Sure() bool { return c.host.Absences == c.absencesCleared }
 
+// trustDisks takes an operator's word on restores. If that rules them out, it also ends the doubts of earlier absences.
+func (c *Core) trustDisks(trusts bool) {
+	c.host.TrustsDisks = trusts
+	if !trusts || len(c.host.AwayAt) == 0 {
+		return
+	}
+	c.host.AwayAt = nil
+	for _, u := range c.units {
+		c.woken(u.copy.ID).set.EndDoubts()
+	}
+}
+
 func (c *Core) reviewAbsences() {
 	if !c.Sure() && !slices.ContainsFunc(c.units, func(u *unit) bool { return !u.set.Sure() }) {
 		c.absencesCleared = c.host.Absences

@@ -113,6 +113,7 @@ type unit struct {
 func New(o Options, now shard.Instant, wall shard.WallTime) *Core {
 	host := &replica.Host{World: o.World, Local: peer.Local{Self: o.Self, Now: now, AwokeAt: now, Level: o.Level.Number()}, BootedAt: now, Wall: wall, Floor: o.Floor}
 	host.Layout, host.Peers = o.Layout, peer.NewTable(&host.Local, o.World.Network)
+	host.TrustsDisks = o.Layout.TrustsDisks()
 	host.SmallCohort = cmp.Or(o.SmallCohort, syncset.DefaultSmallCohort)
 	c := &Core{
 		host: host, sets: syncset.NewNode(host, cmp.Or(o.ReceiptBytes, writes.DefaultReceiptBytes)),

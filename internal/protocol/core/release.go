@@ -35,6 +35,7 @@ func (c *Core) SetLayout(layout *placement.Layout) {
 	old := c.host.Layout
 	c.host.Layout = layout
 	c.forgetRenamedHosts(old)
+	c.trustDisks(layout.TrustsDisks())
 	// A move between other groups must not restart this one's search for a joiner.
 	surplus := slices.ContainsFunc(c.units, func(u *unit) bool { return u.surplus })
 	if surplus || placement.Diff(old, layout).Concerns(old, c.host.Self.Node) {

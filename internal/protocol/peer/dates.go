@@ -78,6 +78,9 @@ func (l *Local) NoticeLeap(gainMillis int64) {
 func (l *Local) NoticeAbsence() { l.NoticeLeap(shard.AwayAfter.Milliseconds()) }
 
 func (l *Local) noteAbsence() {
+	if l.TrustsDisks {
+		return
+	}
 	if l.AwayAt == nil {
 		l.AwayAt = make(map[shard.BootID]shard.Instant)
 	}

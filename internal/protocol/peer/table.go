@@ -38,6 +38,8 @@ type Local struct {
 	// AwayAt is when each run of this process last found that its machine had been away (S19).
 	AwayAt   map[shard.BootID]shard.Instant
 	Absences int
+	// TrustsDisks is the operator's word that no machine is resumed from a snapshot. Nothing then counts as an absence.
+	TrustsDisks bool
 	// Disk is as of its last change of Space or Stalled.
 	Disk wire.DiskStatus
 	// Level is the cluster's feature level. It never falls, and other nodes may learn of a rise sooner or later.

@@ -100,6 +100,11 @@ func (s *Set) confirmByWitnesses() {
 
 func (s *Set) confirm() {
 	s.confirmation.confirmed, s.confirmation.awaited = true, nil
+	s.EndDoubts()
+}
+
+// EndDoubts lets a copy act again that may have held back because of an absence.
+func (s *Set) EndDoubts() {
 	if s.leader.peer != nil {
 		s.acknowledge()
 	}

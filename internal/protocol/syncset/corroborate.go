@@ -3,7 +3,6 @@ package syncset
 import (
 	"slices"
 
-	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -19,8 +18,8 @@ const silentWayOut = "start them, or `cascade remove` those that are gone for go
 
 // Unbroken reports that the copy has forgotten no intent since it last had a proof, or none at all.
 func (s *Set) Unbroken() bool {
-	w := s.host.Witness
-	return s.Sure() && (s.copy.IsMember() || s.copy.Anchor() > s.openedAt || w.Whole(s.provenBy) || w.Whole(w.FirstBoot()))
+	h := s.host
+	return s.Sure() && (s.copy.IsMember() || s.copy.Anchor() > s.openedAt || h.Whole(s.provenBy) || h.Whole(h.Witness.FirstBoot()))
 }
 
 // firstHand reports that a member has spoken since the store's restart, and knew all that the listed run did.
@@ -84,17 +83,11 @@ func (s *Set) uncorroborated(vouches shard.Vouches, intent shard.Intent) []shard
 // yetToVouch returns the nodes of the cluster that have neither vouched nor answered.
 func (s *Set) yetToVouch(vouches shard.Vouches) (silent []shard.NodeID) {
 	for _, node := range s.host.Layout.Nodes {
-		if !slices.Contains(vouches.Nodes, node.ID) && !s.answered(node.ID) && !s.removed(node.ID) {
+		if !slices.Contains(vouches.Nodes, node.ID) && !s.answered(node.ID) && !s.host.Layout.GivenUp(node.ID) {
 			silent = append(silent, node.ID)
 		}
 	}
 	return silent
-}
-
-// removed reports that an operator has said that nobody need wait for a node.
-func (s *Set) removed(node shard.NodeID) bool {
-	state := s.host.Layout.States[node]
-	return state == placement.Removing || state == placement.Removed
 }
 
 // openSeats returns how many members of one of a plan's configs could hide a swap of it. The others speak at first hand,
@@ -135,7 +128,7 @@ func (s *Set) silentAmong(witnesses, joiners []shard.NodeID, vouches shard.Vouch
 			continue
 		}
 		blind.Unheard++
-		if !heard && !s.removed(node) {
+		if !heard && !s.host.Layout.GivenUp(node) {
 			silent = append(silent, node)
 		}
 	}

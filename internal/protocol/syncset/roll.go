@@ -14,7 +14,9 @@ type roll struct {
 	witnesses  []shard.NodeID
 	informants []shard.NodeID
 	checkers   checkers
-	holders    shard.NodesDigest
+	// withExcused is the witnesses, and the holders that were left out of them.
+	withExcused []shard.NodeID
+	next        shard.NodesDigest // Of the layout's witnesses.
 }
 
 func (s *Set) roll() *roll {
@@ -24,13 +26,20 @@ func (s *Set) roll() *roll {
 		return r
 	}
 	*r = roll{layout: s.host.Layout, witnesses: witnesses, informants: s.host.Layout.Keepers(s.copy.ID), checkers: s.listCheckers(witnesses)}
-	r.holders = shard.DigestOf(s.host.Layout.Holders(s.copy.ID))
+	r.next, r.withExcused = shard.DigestOf(s.host.Layout.Witnesses(s.copy.ID)), witnesses
+	if holders := s.host.Layout.Holders(s.copy.ID); containsAll(holders, witnesses) {
+		r.withExcused = holders
+	}
 	for _, node := range slices.Concat(shard.Nodes(s.copy.Config().Members), witnesses) {
 		if !slices.Contains(r.informants, node) {
 			r.informants = append(r.informants, node)
 		}
 	}
 	return r
+}
+
+func containsAll(all, some []shard.NodeID) bool {
+	return !slices.ContainsFunc(some, func(node shard.NodeID) bool { return !slices.Contains(all, node) })
 }
 
 // informants returns the shard's keepers, and any member or witness that is not among them.

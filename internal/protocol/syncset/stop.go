@@ -9,11 +9,13 @@ func (s *Set) Stop() (shard.Stop, bool) {
 }
 
 // provesWhole reports that this disk holds all that the listed run acknowledged, even if some disks were restored
-// from snapshots. Either the machine has outlived that run and remembers how far it synced, or the run stopped in order (S9).
+// from snapshots. The machine has outlived that run and remembers how far it synced, or the run stopped in order,
+// or an operator has ruled restores out (S9).
 func (s *Set) provesWhole() bool {
 	config := s.copy.Config()
 	listed, _ := config.Listed(s.host.Self.Node)
-	return s.verifiedIn(config) && (s.host.Witness.Whole(listed.Boot) && !s.unsureOf(listed.Boot) || s.stoppedInOrder())
+	remembered := s.host.Witness.Whole(listed.Boot) && !s.unsureOf(listed.Boot)
+	return s.verifiedIn(config) && (s.host.TrustsDisks || remembered || s.stoppedInOrder())
 }
 
 // stoppedInOrder reports that this disk is from after the end of the run that the latest config lists. Every commit

@@ -24,13 +24,22 @@ func (s *Set) Doubts(config shard.Config) bool {
 // store restarted, or that next is safe even so. The vouchers have found nothing missing from it since. If it reports
 // false, it has asked the other nodes.
 func (s *Set) Vouched(next shard.Config, vouches shard.Vouches) bool {
-	vouched := s.vouched(next, vouches)
+	vouched := s.vouched(next, vouches) || s.trustsStore()
 	if vouched {
 		s.declaration.vouching.unvouched = nil
 	} else {
 		s.canvass()
 	}
 	return vouched
+}
+
+// trustsStore reports that the store has forgotten nothing, since an operator has ruled restores out. That needs
+// no node's word. The running nodes still get their time, in which they would show that the operator was wrong.
+func (s *Set) trustsStore() bool {
+	if !s.host.TrustsDisks || s.outdated() || s.recovery != nil && s.obstacle() != "" {
+		return false
+	}
+	return s.host.Now.Sub(s.declaration.heardAt) >= recoveryGrace
 }
 
 func (s *Set) vouched(next shard.Config, vouches shard.Vouches) bool {
