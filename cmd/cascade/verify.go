@@ -57,7 +57,7 @@ Scenarios:
 	for _, own := range []string{"scenario", "nodes", "shards", "regions", "fanout", "gateways", "wan", "base-port", "memory", "secure", noRestoresFlag} {
 		cmd.MarkFlagsMutuallyExclusive("addr", own)
 	}
-	cmd.AddCommand(newVerifyRecordCommand(), newVerifyCheckCommand())
+	cmd.AddCommand(newVerifyRecordCommand(), newVerifyCheckCommand(), newVerifyEventsCommand())
 	return cmd
 }
 

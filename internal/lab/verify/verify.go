@@ -145,6 +145,11 @@ func Run(ctx context.Context, o Options) error {
 	if nodes := o.Cluster.Nodes; nodes != 0 && nodes < faults.MinNodes {
 		return fmt.Errorf("the faults need at least %d nodes, not %d", faults.MinNodes, nodes)
 	}
+	return run(ctx, o, scenario, func() error { return nil })
+}
+
+// run is Run with valid options. verdict is one more check, beside those of the record.
+func run(ctx context.Context, o Options, scenario faults.Scenario, verdict func() error) error {
 	dir, err := os.MkdirTemp("", "cascade-verify-")
 	if err != nil {
 		return err
@@ -157,7 +162,7 @@ func Run(ctx context.Context, o Options) error {
 		err = recordWithFaults(ctx, o, scenario, filepath.Join(dir, "cluster"))
 	}
 	if err == nil {
-		err = Check(o.Judging, o.Path)
+		err = errors.Join(Check(o.Judging, o.Path), verdict())
 	}
 	switch {
 	case err != nil && os.Remove(dir) == nil: // It was empty.
