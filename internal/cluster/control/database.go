@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,8 +24,7 @@ var errDamagedDatabase = errors.New("this member's database is damaged")
 // checkDatabase reads the database before etcd does, and returns the tallies that hold for it. etcd serves a
 // damaged value, and meets a damaged page with a panic, on a goroutine that nobody can guard.
 func (m Member) checkDatabase() (checked tallies, err error) {
-	info, err := os.Stat(m.database())
-	if errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0 { // etcd makes a new one.
+	if m.lacksDatabase() {
 		return nil, nil
 	}
 	err = readDatabase(m.database(), func(tx *bbolt.Tx) (err error) {
@@ -41,6 +41,26 @@ func (m Member) checkDatabase() (checked tallies, err error) {
 	default:
 		return nil, m.damaged(err)
 	}
+}
+
+// lacksDatabase reports that etcd will make a new one.
+func (m Member) lacksDatabase() bool {
+	info, err := os.Stat(m.database())
+	return errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0
+}
+
+// appliedIndex returns the last entry of the Raft log that the database holds.
+func (m Member) appliedIndex() (index uint64, err error) {
+	if m.lacksDatabase() {
+		return 0, nil
+	}
+	err = readDatabase(m.database(), func(tx *bbolt.Tx) error {
+		if meta := tx.Bucket(schema.Meta.Name()); meta != nil && meta.Get(schema.MetaConsistentIndexKeyName) != nil {
+			index = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
+		}
+		return nil
+	})
+	return index, err
 }
 
 func (m Member) damaged(cause error) error {

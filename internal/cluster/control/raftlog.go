@@ -2,6 +2,7 @@ package control
 
 import (
 	"errors"
+	"fmt"
 	"io"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,6 +18,7 @@ type raftLog struct {
 	file        *wal.WAL
 	store, self types.ID
 	state       *raftpb.HardState
+	last        uint64 // The index of its last entry, or else of its snapshot.
 }
 
 // openRaftLog reads the log as etcd does, and so cuts off a record that a crash has torn.
@@ -41,14 +43,40 @@ func readRaftLog(dir string) (*raftLog, error) {
 		return nil, err
 	}
 	var owner etcdserverpb.Metadata
-	header, state, _, err := file.ReadAll()
+	header, state, entries, err := file.ReadAll()
 	if err == nil {
 		err = proto.Unmarshal(header, &owner)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &raftLog{file: file, store: types.ID(owner.GetClusterID()), self: types.ID(owner.GetNodeID()), state: state}, nil
+	last := snapshots[len(snapshots)-1].GetIndex()
+	if len(entries) > 0 {
+		last = entries[len(entries)-1].GetIndex()
+	}
+	return &raftLog{file: file, store: types.ID(owner.GetClusterID()), self: types.ID(owner.GetNodeID()), state: state, last: last}, nil
+}
+
+// checkLogEnd finds a log that has lost entries which the database has applied. etcd takes any missing end for a
+// torn write, and the member would then vote for a leader that lacks them. Once an operator has ruled restores out,
+// no node has to vouch for that leader (S10).
+func (m Member) checkLogEnd() error {
+	log, err := m.openRaftLog()
+	if err != nil {
+		return nil //nolint:nilerr // etcd cannot read that log either, and says what to do about it.
+	}
+	if err := log.close(); err != nil {
+		return err
+	}
+	applied, err := m.appliedIndex()
+	if err != nil || applied <= log.last {
+		return err
+	}
+	short := fmt.Errorf("it has applied entry %d, and the log ends at %d", applied, log.last)
+	if len(m.Members) <= 1 {
+		return m.damaged(short)
+	}
+	return fmt.Errorf("%w: %w", errForgotten, short)
 }
 
 // abstainThrough keeps the member from voting in a term that already has a leader, or in any before it.

@@ -120,7 +120,7 @@ func (d Drill) play(ctx context.Context, t *trial) {
 	mayWait := t.event.MayWait && !d.Cluster.NoSnapshotRestores
 	t.err = run(ctx, o, t.event.Trial(d.ReplaceAfter, &t.Outcome), func() error {
 		if t.Stopped && !mayWait {
-			return fmt.Errorf("writes did not return within %v", faults.OperatorAfter)
+			return fmt.Errorf("%w: writes did not return within %v", LateError{ViolatedError{check.WriteGaps}}, faults.OperatorAfter)
 		}
 		return nil
 	})

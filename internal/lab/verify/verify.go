@@ -162,7 +162,7 @@ func run(ctx context.Context, o Options, scenario faults.Scenario, verdict func(
 		err = recordWithFaults(ctx, o, scenario, filepath.Join(dir, "cluster"))
 	}
 	if err == nil {
-		err = errors.Join(Check(o.Judging, o.Path), verdict())
+		err = cmp.Or(Check(o.Judging, o.Path), verdict())
 	}
 	switch {
 	case err != nil && os.Remove(dir) == nil: // It was empty.
