@@ -86,6 +86,24 @@ func (p *pool) anyHangs(ctx context.Context) bool {
 	return ctx.Err() != nil
 }
 
+// AwaitListening returns once each member has accepted a connection, or ctx has ended. A member listens only after its check-in.
+func (c *Client) AwaitListening(ctx context.Context) {
+	var dialling sync.WaitGroup
+	for _, e := range c.pool.all() {
+		dialling.Go(func() {
+			ctx, accepted := context.WithCancel(ctx)
+			defer accepted()
+			retry(ctx, func() {
+				if socket, err := e.open(ctx, e.addr()); err == nil {
+					_ = socket.Close()
+					accepted()
+				}
+			})
+		})
+	}
+	dialling.Wait()
+}
+
 func (e *endpoint) silent() bool {
 	at := e.soundedAt.Load()
 	return at != nil && time.Since(*at) > silentAfter

@@ -126,6 +126,9 @@ func (n *node) unready() string {
 			return fmt.Sprintf("shard %d has no recent proof of freshness", c.Config.Shard)
 		}
 	}
+	if n.awaitsControl.Load() {
+		return awaitsControlMembers
+	}
 	return ""
 }
 
