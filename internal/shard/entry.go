@@ -240,13 +240,17 @@ func ParseEntry(raw []byte) (Entry, error) {
 // Bytes returns the entry's encoding, which the caller must not change.
 func (e Entry) Bytes() []byte { return e.raw }
 
+// SizeOf returns the bytes of some entries.
+func SizeOf(entries []Entry) (size int) {
+	for i := range entries {
+		size += len(entries[i].raw)
+	}
+	return size
+}
+
 // Detach moves the entries' bytes into one new allocation.
 func Detach(entries []Entry) {
-	size := 0
-	for _, e := range entries {
-		size += len(e.raw)
-	}
-	own := make([]byte, 0, size)
+	own := make([]byte, 0, SizeOf(entries))
 	for i, e := range entries {
 		own = append(own, e.raw...)
 		entries[i].raw = slices.Clip(own[len(own)-len(e.raw):])

@@ -25,11 +25,12 @@ type cluster struct {
 	nodes  []*node
 	byID   map[shard.NodeID]*node
 
-	network network
-	reads   coldReads
-	store   store
-	truths  []*truth // Indexed by shard.
-	writes  map[shard.RequestID]*write
+	network  network
+	reads    coldReads
+	applying applying
+	store    store
+	truths   []*truth // Indexed by shard.
+	writes   map[shard.RequestID]*write
 
 	machines     []*machine // None if work takes no time.
 	receiptBytes int        // See core.Options.
@@ -69,6 +70,7 @@ func newCluster(seed Seed, s shape, trace io.Writer) (*cluster, error) {
 		snapshotTime: 100 * time.Millisecond, receiptBytes: s.receiptBytes,
 	}
 	c.reads.stream = seed.stream("reads")
+	c.applying.stream = seed.stream("applying")
 	c.network.cluster, c.store.cluster, c.store.stream = c, c, seed.stream("store")
 	for id := range layout.Shards() {
 		c.truths = append(c.truths, newTruth(c, shard.ID(id)))

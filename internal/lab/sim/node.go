@@ -71,10 +71,10 @@ func (n *node) run(boot shard.BootID, own clock) {
 	p.standstills = make(map[shard.ID]*replica.Standstill)
 	n.process, n.dark = p, false
 	p.core = core.New(core.Options{
-		SmallCohort: n.cluster.smallCohort(), ReceiptBytes: n.cluster.receiptBytes,
+		SmallCohort: n.cluster.smallCohort(), ReceiptBytes: n.cluster.receiptBytes, ManyEntries: n.cluster.applying.manyEntries,
 		World: replica.World{
 			Log: diskLog{n.disk}, State: diskState{n.disk}, Boots: n.disk,
-			Network: p, Control: p, Witness: p, Snapshots: p, Jobs: &jobs{process: p}, Workers: &writeWorkers{process: p}, Observer: p,
+			Network: p, Control: p, Witness: p, Snapshots: p, Jobs: &jobs{process: p}, Workers: &writeWorkers{process: p}, Aside: p, Observer: p,
 		},
 		Self: shard.Member{Node: n.ID, Boot: boot}, Floor: n.disk.floor, Layout: n.layout, Level: n.level(), Release: tree.DefaultRelease,
 		Seats: n.disk.seats, Disposal: p, Stored: n.disk.stored(),

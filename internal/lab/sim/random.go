@@ -57,6 +57,7 @@ func randomOn(s shape, seed Seed, trace io.Writer, moreClients ...func(*cluster)
 	c.logf("shape: %+v", s)
 	c.vary()
 	c.chillReads()
+	c.applyAside()
 	c.raiseLevelWithin(faultTime)
 	clients := c.randomClients()
 	for _, start := range moreClients {

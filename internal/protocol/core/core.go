@@ -37,6 +37,7 @@ type Options struct {
 	Stored   []shard.ID // The shards that the disk holds, whatever the layout says.
 
 	ReceiptBytes int // See writes.DefaultReceiptBytes.
+	ManyEntries  int // See replica.DefaultManyEntries.
 	SmallCohort  int // See syncset.DefaultSmallCohort.
 
 	// Answered, if set, is called when a step has replied to the writes that it settles,
@@ -115,6 +116,7 @@ func New(o Options, now shard.Instant, wall shard.WallTime) *Core {
 	host.Layout, host.Peers = o.Layout, peer.NewTable(&host.Local, o.World.Network)
 	host.TrustsDisks = o.Layout.TrustsDisks()
 	host.SmallCohort = cmp.Or(o.SmallCohort, syncset.DefaultSmallCohort)
+	host.ManyEntries = cmp.Or(o.ManyEntries, replica.DefaultManyEntries)
 	c := &Core{
 		host: host, sets: syncset.NewNode(host, cmp.Or(o.ReceiptBytes, writes.DefaultReceiptBytes)),
 		trees: tree.NewNode(host, o.Release),

@@ -24,6 +24,7 @@ func (c *Core) Changes(id shard.ID, after shard.Position, maxBytes int) ([]shard
 		return nil, true // The reader's next look at the copy shows that it is gone.
 	}
 	held := c.byID[id].copy
+	held.Settle()
 	entries, ok := held.Read(after+1, held.Applied(), maxBytes)
 	return slices.Clone(entries), ok
 }

@@ -76,6 +76,7 @@ func (c *Core) open(id shard.ID) {
 	}
 	held := replica.Open(c.host, id)
 	u := &unit{copy: held, set: c.sets.New(held, c.seats[id].ProvenBy), branch: c.trees.New(held), surplus: !c.keeps(id), openedAt: c.host.Now}
+	held.OnApplied = u.set.Applied
 	c.noteIfRefilled(held)
 	c.seatsSettled = false
 	c.byID[id], c.units, c.awake = u, append(c.units, u), append(c.awake, u)
@@ -131,6 +132,7 @@ func (c *Core) considerRelease(u *unit, from *peer.Peer, proof *wire.DatedProof)
 		return
 	}
 	c.strike(u)
+	u.copy.Settle()
 	u.set.Close()
 	u.branch.Close()
 	c.byID[id] = nil

@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
 
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -21,6 +22,14 @@ func (c *Core) Begin(now shard.Instant, wall shard.WallTime) {
 	c.host.Now, c.host.Wall = now, wall
 	c.host.NoticeLeap(gain)
 	c.host.Peers.Late(late)
+	c.host.TakeApplied(c.forgetApplied)
+}
+
+// forgetApplied drops a copy's applied entries from memory, unless its children still need them.
+func (c *Core) forgetApplied(held *replica.Copy) {
+	if u := c.byID[held.ID]; u != nil && !u.branch.Holding() {
+		held.Forget()
+	}
 }
 
 // End finishes a step: it answers, then sends, then applies (T1). It returns the
@@ -55,15 +64,16 @@ func (c *Core) End() (shard.Instant, error) {
 	c.sendShared()
 	batchAt := c.sets.Flush()
 	host.Peers.Flush()
+	host.HandOver()
 	c.warmState()
 	for _, changed := range host.Changed {
 		u := c.byID[changed.ID]
-		if u.set.Applied(changed.Apply()); host.Err != nil {
+		changed.Finish()
+		if host.Err != nil {
 			return 0, host.Err
 		}
-		if changed.Publish(); !u.branch.Holding() {
-			changed.Forget()
-		}
+		u.set.Answer()
+		c.forgetApplied(changed)
 		changed.Keep()
 		c.syncIfSealed(u)
 	}

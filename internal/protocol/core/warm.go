@@ -1,6 +1,7 @@
 package core
 
 import (
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/prefetch"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -10,11 +11,8 @@ import (
 // processor's caches since the last frame. Warming fetches them for all the shards
 // together, a level of pointers at a time. It changes nothing.
 
-// These keep what is warmed within the processor's caches.
-const (
-	maxWarmMessages = 128
-	maxWarmKeys     = 512
-)
+// maxWarmMessages keeps what is warmed within the processor's caches.
+const maxWarmMessages = 128
 
 // scratch is room that steps reuse.
 type scratch struct {
@@ -22,7 +20,7 @@ type scratch struct {
 	messages []wire.Addressed
 	units    []*unit
 	logged   []shard.ID
-	keys     []shard.Key
+	warmer   replica.Warmer
 }
 
 // warmUnits comes before messages are handled.
@@ -61,36 +59,10 @@ func warmParts(units []*unit) {
 	}
 }
 
-func isLongBatch(entries []shard.Entry) bool {
-	size := 0
-	for i := 0; i < len(entries) && size < prefetch.LongBatchBytes; i++ {
-		size += len(entries[i].Bytes())
-	}
-	return size >= prefetch.LongBatchBytes
-}
-
 // warmState tells the state of the keys that this step is about to change, in all shards.
 func (c *Core) warmState() {
-	keys := c.scratch.keys[:0]
 	for _, changed := range c.host.Changed {
-		entries := changed.Unapplied()
-		if isLongBatch(entries) {
-			continue
-		}
-		for _, e := range entries {
-			for effect := range e.Effects() {
-				if len(keys) == maxWarmKeys {
-					break
-				}
-				if !effect.Kind.OfElements() {
-					keys = append(keys, shard.Key{Shard: changed.ID, Key: effect.Key})
-				}
-			}
-		}
+		c.scratch.warmer.Add(changed.ID, changed.Unapplied())
 	}
-	if len(keys) > 0 {
-		c.host.State.WarmWrites(keys)
-	}
-	clear(keys)
-	c.scratch.keys = keys
+	c.scratch.warmer.Warm(c.host.State)
 }

@@ -12,6 +12,8 @@ import (
 type Copy struct {
 	ID     shard.ID
 	Proofs freshness.Ledger
+	// OnApplied is told of the entries that steps have committed, once they count as applied.
+	OnApplied func([]shard.Entry)
 
 	host    *Host
 	config  shard.Config
@@ -19,16 +21,22 @@ type Copy struct {
 	highest shard.Epoch  // Seen in a message, a config or the log (S3).
 
 	// The end of the log stays in memory until it is applied and forwarded.
-	// Invariant: base <= applied <= committed <= Last, and tail follows base.
+	// Invariant: base <= applied <= handed <= committed <= Last, and tail follows base.
 	base      shard.Point
 	tail      []shard.Entry
 	applied   shard.Position
+	handed    shard.Position // The Applier has the entries from applied up to here.
 	committed shard.Point
 	// lent is the first position whose bytes may still be a frame's, or zero. Most
 	// entries are forgotten within their step, and so are never copied.
 	lent shard.Position
 
+	openChanges, longChanges int32 // Those that the Applier has.
+	handedNow                bool  // One is from this step.
+
 	shared *freshness.Proof // Set while it rests.
+	// wokeWith is the date of that proof, in the step that ends the rest. Readers still go by the shared one.
+	wokeWith freshness.Date
 
 	standstill *Standstill
 	unapplied  unapplied // As of the last one that it was offered.
@@ -101,9 +109,20 @@ func (c *Copy) Touch() {
 	}
 }
 
-// Publish tells readers what is applied and proven, and ends a step's changes.
-func (c *Copy) Publish() {
-	c.changed = false
+// Finish ends a step's changes. It applies what is committed and tells readers of it, unless the Applier will.
+func (c *Copy) Finish() {
+	if !c.handedNow {
+		c.OnApplied(c.apply())
+		c.publish()
+	}
+	c.changed, c.handedNow = false, false
+	c.wokeWith = freshness.Date{}
+}
+
+func (c *Copy) publish() {
+	if c.host.Err != nil {
+		return
+	}
 	c.host.Observer.Readable(c.ID, c.applied, c.Date())
 	c.publishStandstill()
 }
@@ -117,7 +136,7 @@ func (c *Copy) Prove(p freshness.Proof) {
 }
 
 // countProofs counts the proofs that the commit position has reached. Readers
-// learn of them by Publish, after the entries are applied (F3).
+// learn of them only after the entries are applied (F3).
 func (c *Copy) countProofs() {
 	if !c.Proofs.Reach(c.committed.Position) {
 		return

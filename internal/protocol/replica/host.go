@@ -40,7 +40,7 @@ type Snapshots interface {
 // Observer is told what the protocol did. It must not call back.
 type Observer interface {
 	// Readable publishes a copy's applied position and the date of its newest proof,
-	// which is zero if the copy must not be read.
+	// which is zero if the copy must not be read. The Applier calls it too, but never for the same copy as a step.
 	Readable(id shard.ID, applied shard.Position, proven freshness.Date)
 	// StandsStill publishes what a copy may serve with no proof. It is nil once that has ended.
 	StandsStill(id shard.ID, s *Standstill)
@@ -60,6 +60,7 @@ type World struct {
 	Snapshots Snapshots
 	Jobs      Jobs
 	Workers   Workers
+	Aside     Aside
 	Observer  Observer
 }
 
@@ -81,6 +82,7 @@ type Host struct {
 	Effort Effort
 
 	SmallCohort int // See syncset.DefaultSmallCohort.
+	ManyEntries int // See DefaultManyEntries.
 	// BootedAt is when the present boot began.
 	BootedAt shard.Instant
 	// StoreHeardAt is when the control store last answered a read or a swap.
@@ -94,6 +96,7 @@ type Host struct {
 	// Err is the first failure of the disk. The node says nothing more after it.
 	Err error
 
+	applier  Applier
 	backlogs map[shard.ID]shard.Instant // When each copy last took part of a backlog from its primary.
 }
 

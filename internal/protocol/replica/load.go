@@ -23,8 +23,7 @@ func Open(host *Host, id shard.ID) *Copy {
 func (c *Copy) load() {
 	log := c.host.Log
 	applied, _ := c.host.State.Applied(c.ID)
-	c.base, c.tail, c.applied, c.committed = applied, nil, applied.Position, applied
-	c.Touch()
+	c.startAt(applied)
 	if log.Extent(c.ID).Base.Position > applied.Position {
 		c.Note(Alarm, "", "the state is older than the log's start")
 		c.host.Distrust()
@@ -58,7 +57,7 @@ func (c *Copy) replay(entries []shard.Entry, committed shard.Position) bool {
 	if position := min(committed, c.Last().Position); position > c.committed.Position {
 		c.committed, _ = c.PointAt(position)
 	}
-	c.Apply()
+	c.apply()
 	c.Forget()
 	return true
 }
@@ -66,7 +65,12 @@ func (c *Copy) replay(entries []shard.Entry, committed shard.Position) bool {
 // restartAt empties the log. The state must be at p.
 func (c *Copy) restartAt(p shard.Point) {
 	c.host.Log.Reset(c.ID, p)
-	c.base, c.tail, c.applied, c.committed = p, nil, p.Position, p
+	c.startAt(p)
+}
+
+func (c *Copy) startAt(p shard.Point) {
+	c.base, c.tail, c.committed = p, nil, p
+	c.applied, c.handed = p.Position, p.Position
 	c.Touch()
 }
 
@@ -85,7 +89,7 @@ func (c *Copy) Taint(by shard.NodeID, reason string) {
 // Fetch freezes the copy, and asks a donor for a snapshot at or above a position.
 func (c *Copy) Fetch(donor shard.NodeID, atLeast shard.Position, need Need) {
 	if !c.fetching {
-		c.Apply()
+		c.apply()
 		c.fetching, c.need = true, need
 		c.host.Snapshots.Fetch(c.ID, donor, atLeast)
 	}
@@ -157,7 +161,7 @@ func (c *Copy) Rebase() {
 	} else {
 		c.Proofs.DropQueued() // They name entries of the history that was given up, which this tail may contradict.
 	}
-	c.Apply()
+	c.apply()
 	if !c.host.Fail(c.host.State.Rebase(c.ID, c.After(c.committed.Position), origin)) {
 		c.restartAt(origin)
 	}

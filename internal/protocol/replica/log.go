@@ -30,7 +30,7 @@ func (c *Copy) Last() shard.Point {
 // Committed returns the last entry known to be committed.
 func (c *Copy) Committed() shard.Point { return c.committed }
 
-// Applied returns the position that the state reflects.
+// Applied returns a position that the state has reached. It is exactly there unless the copy is Applying.
 func (c *Copy) Applied() shard.Position { return c.applied }
 
 // Base returns the position that the log starts after.
@@ -214,17 +214,18 @@ func (c *Copy) Commit(position shard.Position) {
 	c.countProofs()
 }
 
-// Unapplied returns the committed entries that the state lacks. They are valid
+// Unapplied returns the committed entries that neither the state nor the Applier has. They are valid
 // until the copy next changes.
-func (c *Copy) Unapplied() []shard.Entry { return c.After(c.applied)[:c.committed.Position-c.applied] }
+func (c *Copy) Unapplied() []shard.Entry { return c.After(c.handed)[:c.committed.Position-c.handed] }
 
-// Apply applies the Unapplied entries, and returns them.
-func (c *Copy) Apply() []shard.Entry {
+// apply brings the state up to the commit position, and returns the entries that were Unapplied.
+func (c *Copy) apply() []shard.Entry {
+	c.Settle()
 	entries := c.Unapplied()
-	if len(entries) == 0 || c.host.Fail(c.host.State.Apply(c.ID, entries)) {
+	if len(entries) == 0 || c.host.Err != nil || c.host.Fail(c.host.State.Apply(c.ID, entries)) {
 		return nil
 	}
-	c.applied = c.committed.Position
+	c.applied, c.handed = c.committed.Position, c.committed.Position
 	return entries
 }
 

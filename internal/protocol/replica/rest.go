@@ -15,7 +15,7 @@ type SharedDate interface {
 
 // MayRest reports that the copy has nothing left to do, and would lose nothing if it had only this proof.
 func (c *Copy) MayRest(p freshness.Proof) bool {
-	return !c.changed && !c.Frozen() && len(c.tail) == 0 && c.committed == p.Point && c.Proofs.AddsNothingTo(p) &&
+	return !c.changed && !c.Applying() && !c.Frozen() && len(c.tail) == 0 && c.committed == p.Point && c.Proofs.AddsNothingTo(p) &&
 		p.Date.Anchor != 0 && p.Date.Anchor >= c.host.SteadySince()
 }
 
@@ -27,6 +27,7 @@ func (c *Copy) Wake() {
 	p := *c.shared
 	p.Point, c.shared = c.committed, nil
 	c.Prove(p)
+	c.wokeWith = p.Date
 	c.Touch()
 }
 

@@ -27,6 +27,7 @@ func (c *Copy) StandStill(through shard.Point, date freshness.Date) {
 	if last := c.standstill; last != nil && (date.Before(last.Date) || through.Position < last.Through.Position) {
 		return
 	}
+	c.Settle()
 	if date.Anchor == 0 || c.Frozen() || through.Position <= c.applied || !c.Holds(through) {
 		return
 	}

@@ -268,10 +268,7 @@ func (s *Set) Answer() {
 }
 
 // Applied takes the entries just applied.
-func (s *Set) Applied(entries []shard.Entry) {
-	s.index.Applied(entries)
-	s.Answer()
-}
+func (s *Set) Applied(entries []shard.Entry) { s.index.Applied(entries) }
 
 // Reinstalled follows the install of a snapshot, which brings its own receipts.
 func (s *Set) Reinstalled() {

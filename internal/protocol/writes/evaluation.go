@@ -81,12 +81,28 @@ func (t *Term) prepare(e *evaluation, checked TimeCheck, visits int) {
 		overlay: &t.overlay, applied: applied, pending: t.copy.After(applied), deletion: t.deletions,
 		now: t.host.TimeOfDay(), checked: checked, position: t.copy.Last().Position + 1, lookups: visits,
 	}
+	if t.copy.ApplyingLong() {
+		e.rows = rowsInUse{}
+	}
 	if tie := &t.host.Clocks.Tie; tie.Tied() {
 		e.disputedUntil = tie.DisputedUntil(t.host.Now, t.host.Wall)
 	}
 	e.obstacle, e.spent = none, 0
 	e.scratch.Visits = visits
 	e.scratch.Sparing = t.node.receipts.tight() // One large reply would then hold up all writes for seconds.
+}
+
+// rowsInUse stands for a state that a long change has locked. A worker waits for that, as it does for the disk.
+type rowsInUse struct{}
+
+func (rowsInUse) Lookup(shard.ID, []byte) (shard.Row, error) { return shard.Row{}, shard.ErrOnDisk }
+
+func (rowsInUse) Element(shard.ID, []byte, []byte) ([]byte, bool, error) {
+	return nil, false, shard.ErrOnDisk
+}
+
+func (rowsInUse) WalkElements(shard.ID, []byte, shard.Walk, func(name, value []byte) bool) error {
+	return shard.ErrOnDisk
 }
 
 func visitsOfShort(w *shard.Write) int { return shortVisits + shortVisitsPerOp*len(w.Ops) }

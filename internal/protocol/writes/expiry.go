@@ -17,6 +17,9 @@ const (
 // each tick of a primary that may log, and is sure of the time. A key that a held write has reserved is left to that.
 func (t *Term) Expire() {
 	t.lapseReceipts()
+	if t.copy.ApplyingLong() {
+		return
+	}
 	now := t.host.TimeOfDay().Earliest
 	keys, err := t.host.State.Expired(t.copy.ID, now, maxExpiredKeys+t.node.spareExpiries)
 	if t.host.Fail(err) {

@@ -144,6 +144,7 @@ func (x *Index) finish(l *loading) {
 	if !x.Lacking() {
 		return
 	}
+	x.copy.Settle()
 	switch more, err := l.readPage(x.host.State, x.copy.ID); {
 	case x.host.Fail(err):
 	case more:

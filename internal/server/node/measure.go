@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/cluster/meter"
@@ -18,34 +19,44 @@ import (
 // They share their links, so they lag alike.
 const followedTrails = 2
 
-// markedState is a state that notes when it applies entries. Like the state's
-// Apply, the trails are used only inside steps.
+// trails are used by steps, and by the applier beside them.
+type trails struct {
+	sync.Mutex
+	meter.Trails
+}
+
+// markedState is a state that notes when it applies entries.
 type markedState struct {
 	replica.State
-	trails    *meter.Trails
+	trails    *trails
 	copyViews []copyView
 }
 
 // WarmWrites also covers what the node itself does after an Apply.
 func (s markedState) WarmWrites(keys []shard.Key) {
+	s.trails.Lock()
 	for _, key := range keys {
 		s.trails.Warm(key.Shard)
 		prefetch.Object(&s.copyViews[key.Shard])
 	}
+	s.trails.Unlock()
 	s.State.WarmWrites(keys)
 }
 
 func (s markedState) Apply(id shard.ID, entries []shard.Entry) error {
 	err := s.State.Apply(id, entries)
 	if err == nil && len(entries) > 0 {
+		s.trails.Lock()
 		s.trails.Applied(id, entries, time.Now)
+		s.trails.Unlock()
 		s.copyViews[id].watches.applied(entries)
 	}
 	return err
 }
 
-// trail runs inside a step.
 func (n *node) trail(c wire.CopyStatus) wire.Trail {
+	n.trails.Lock()
+	defer n.trails.Unlock()
 	return wire.Trail{Applied: c.Committed.Position, Marks: n.trails.Of(c.Config.Shard)}
 }
 
@@ -91,7 +102,9 @@ func (n *node) takePulse() wire.Pulse {
 				followed = append(followed, held.Config.Shard)
 			}
 		}
+		n.trails.Lock()
 		sample := n.trails.Latest(followed, followedTrails)
+		n.trails.Unlock()
 		for _, held := range copies {
 			if held.Role == wire.Primary || slices.Contains(sample, held.Config.Shard) {
 				p.Trails[held.Config.Shard] = n.trail(held)
