@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/lab/bench"
 )
 
@@ -34,20 +35,38 @@ func (l *lab) measureWrites(ctx context.Context) {
 			if err := catchUp(starting, s, c); err != nil {
 				return err
 			}
-			repeat := func(name string, write func(*writer), writers int, length time.Duration) {
+			several, err := severalClients(ctx, s, c)
+			if err != nil {
+				return err
+			}
+			repeat := func(name string, clients []cluster, write func(*writer), writers int, length time.Duration) {
 				for run := 1; run <= l.Runs && l.wants(name) && ctx.Err() == nil; run++ {
-					r := l.writeInLoops(ctx, s, c, run, write, writers, l.duration(length))
+					r := l.writeInLoops(ctx, s, clients, run, write, writers, l.duration(length))
 					if r.Case, r.entrant = name, e; ctx.Err() == nil {
 						l.record(r)
 					}
 				}
 			}
-			repeat(caseOneWriter, (*writer).waitForEach, 1, oneWriterDuration) // First, while the cluster is idle.
-			repeat(caseWrites, (*writer).waitForEach, cmp.Or(l.Writers, manyWriters), writesDuration)
-			repeat(caseDeepWrites, (*writer).chain, cmp.Or(l.Writers, deepWriters), writesDuration)
+			repeat(caseOneWriter, several[:1], (*writer).waitForEach, 1, oneWriterDuration) // First, while the cluster is idle.
+			repeat(caseWrites, several[:1], (*writer).waitForEach, cmp.Or(l.Writers, manyWriters), writesDuration)
+			repeat(caseDeepWrites, several, (*writer).chain, cmp.Or(l.Writers, deepWriters), writesDuration)
 			return nil
 		})
 	}
+}
+
+// severalClients gives Cascade as many connections as Valkey's client has. One goroutine would otherwise run every callback.
+func severalClients(ctx context.Context, s *site, c cluster) ([]cluster, error) {
+	clients := []cluster{c}
+	for own, ok := c.(*cascadeCluster); ok && len(clients) < quickLanes; {
+		client, err := cascade.Dial(ctx, own.dev.Addr(), cascade.Options{Credentials: own.dev.ClientCredentials()})
+		if err != nil {
+			return nil, err
+		}
+		s.onClose(func() { client.Close() })
+		clients = append(clients, &cascadeCluster{writer: client})
+	}
+	return clients, nil
 }
 
 // writer keeps one write in flight until its period ends.
@@ -110,20 +129,20 @@ func (w *writer) chain() {
 	}
 }
 
-func (l *lab) writeInLoops(ctx context.Context, s *site, c cluster, run int, write func(*writer), writers int, length time.Duration) result {
+func (l *lab) writeInLoops(ctx context.Context, s *site, clients []cluster, run int, write func(*writer), writers int, length time.Duration) result {
 	g, w := newLedger(), period{warmUp / 2, warmUp/2 + length}
 	writing, cancel := context.WithTimeout(ctx, w.to+drainTimeout)
 	defer cancel()
 	tallies := make([]tally, min(writers, manyWriters))
 	var loops sync.WaitGroup
 	for i := range writers {
-		own := &writer{ledger: g, period: w, ctx: writing, cluster: c, keys: l.keys, rng: l.newRand(run, i), tally: &tallies[i%len(tallies)]}
+		own := &writer{ledger: g, period: w, ctx: writing, cluster: clients[i%len(clients)], keys: l.keys, rng: l.newRand(run, i), tally: &tallies[i%len(tallies)]}
 		loops.Go(func() { write(own) })
 	}
 	servers, generator := w.watch(ctx, g, s.pids()...)
 	loops.Wait()
 	writes, failure := total(ctx, w, tallies)
-	g.readBack(ctx, c, 0)
+	g.readBack(ctx, clients[0], 0)
 	r := result{Run: run, Wrong: g.verdict(), Figures: figures{
 		writesPerSecond: writes.PerSecond, writeP50: float64(writes.Latency.P50), writeP99: float64(writes.Latency.P99),
 		serverCores: servers, generatorCores: generator,
