@@ -49,7 +49,7 @@ func TestWhatAPrimaryCannotKnowCountsAsALaterWrite(t *testing.T) {
 	if m.Admit(posted(shard.OpPut, "a", 10), 30, 0) {
 		t.Error("other keys have pushed the later write out")
 	}
-	if kept := len(m.older.sent) + len(m.newer.sent); m.forgotten == 0 || kept > 2*keptScopes {
+	if kept := m.older.used + m.newer.used; m.forgotten == 0 || kept > 2*keptScopes {
 		t.Errorf("it keeps %d scopes", kept)
 	}
 }

@@ -103,17 +103,11 @@ func (x *Index) Forget() {
 
 // Applied takes the entries just applied.
 func (x *Index) Applied(entries []shard.Entry) {
-	if x.receipts == nil && x.term == nil {
+	if x.receipts == nil {
 		return
 	}
 	for _, e := range entries {
-		receipt := e.Receipt()
-		if x.receipts != nil {
-			x.keep(receipt)
-		}
-		if x.term != nil {
-			delete(x.term.uncommitted, receipt.Request)
-		}
+		x.keep(e.Receipt())
 	}
 }
 

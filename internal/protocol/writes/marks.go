@@ -48,7 +48,7 @@ func (t *Term) findMarks(asked []shard.Mark) (found []shard.Mark) {
 			}
 		}
 	}
-	for id := range t.uncommitted {
+	for id := range t.unapplied.all(t.copy.Applied()) {
 		if m, ok := id.Mark(); ok && subjects[m.Subject] {
 			found = append(found, m)
 		}

@@ -4,11 +4,12 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 func TestAPrimaryListsTheWatchesThatHaveNotEnded(t *testing.T) {
-	p := &Term{index: &Index{receipts: new(receipts)}}
+	p := &Term{copy: new(replica.Copy), index: &Index{receipts: new(receipts)}}
 	watch := func(id shard.WatchID) shard.Mark { return shard.Mark{Subject: shard.MaxSubject, Watch: id} }
 	open, ended, late := watch(shard.MaxWatchID), watch(2), watch(3)
 	for i, m := range []shard.Mark{ended, open, late.As(shard.WatchEnded), ended.As(shard.WatchEnded), late} {

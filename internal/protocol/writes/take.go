@@ -93,7 +93,7 @@ func (t *Term) recall(w *shard.Write) waiter {
 		return waiter{}
 	}
 	receipt := t.index.receipts.find(w.ID)
-	if position, ok := t.uncommitted[w.ID]; ok {
+	if position := t.unapplied.find(w.ID, t.copy.Applied()); position != 0 {
 		receipt = t.copy.After(position - 1)[0].Receipt()
 	}
 	if receipt.Position != 0 {
@@ -120,7 +120,7 @@ func (t *Term) log(w *shard.Write, e *evaluation) waiter {
 		draft.Outcome = draft.Outcome.WithFingerprint(shard.FingerprintOf(w.Ops))
 	}
 	entry := t.Append(draft)
-	t.uncommitted[w.ID] = entry.Position
+	t.unapplied.add(w.ID, entry.Position, t.copy.Applied())
 	t.index.reserve(draft.Outcome)
 	t.leader.Logged(w, e.effects, len(entry.Bytes()))
 	return waiter{position: entry.Position, outcome: draft.Outcome, bytes: len(entry.Bytes())}

@@ -35,10 +35,10 @@ type Term struct {
 	index  *Index
 	leader Leader
 
-	beganAt     shard.Instant
-	uncommitted map[shard.RequestID]shard.Position // Of the entries that are not yet applied.
-	overlay     command.Overlay                    // Of the same.
-	deletions   *command.Term
+	beganAt   shard.Instant
+	unapplied unappliedIDs
+	overlay   command.Overlay // Of the entries that are not yet applied.
+	deletions *command.Term
 	// The shard's clock read timeBase at timeBaseAt.
 	timeBase   shard.LogTime
 	timeBaseAt shard.Instant
@@ -53,13 +53,13 @@ func (x *Index) Lead(leader Leader) *Term {
 	t := &Term{
 		node: x.node, host: host, copy: c, index: x, leader: leader,
 		beganAt: host.Now, timeBaseAt: host.Awake(),
-		uncommitted: make(map[shard.RequestID]shard.Position),
-		deletions:   x.node.deletions.Begin(c.Last().Position),
+		deletions: x.node.deletions.Begin(c.Last().Position),
 	}
 	_, t.timeBase = host.State.Applied(c.ID)
 	for _, e := range c.After(c.Applied()) {
 		receipt := e.Receipt()
-		t.timeBase, t.uncommitted[receipt.Request] = receipt.Time, e.Position
+		t.timeBase = receipt.Time
+		t.unapplied.add(receipt.Request, e.Position, c.Applied())
 	}
 	x.term = t
 	return t
