@@ -40,9 +40,6 @@ type Options struct {
 	ManyEntries  int // See replica.DefaultManyEntries.
 	SmallCohort  int // See syncset.DefaultSmallCohort.
 
-	// Answered, if set, is called when a step has replied to the writes that it settles,
-	// and before the longer work of applying them.
-	Answered func()
 	// Adopted, if set, is told each config that a copy takes. It must not call back.
 	Adopted func(shard.Config)
 }
@@ -60,8 +57,7 @@ type Core struct {
 	called    []*unit // In line to wake.
 	wakesLeft int     // In this tick.
 
-	answered func()             // May be nil.
-	adopted  func(shard.Config) // May be nil.
+	adopted func(shard.Config) // May be nil.
 
 	boot         shard.BootID // That the units were last configured for.
 	tickAt       shard.Instant
@@ -121,7 +117,7 @@ func New(o Options, now shard.Instant, wall shard.WallTime) *Core {
 		host: host, sets: syncset.NewNode(host, cmp.Or(o.ReceiptBytes, writes.DefaultReceiptBytes)),
 		trees: tree.NewNode(host, o.Release),
 		byID:  make([]*unit, o.Layout.Shards()), boot: o.Self.Boot, disposal: o.Disposal,
-		answered: o.Answered, adopted: o.Adopted, seats: map[shard.ID]shard.Seats{},
+		adopted: o.Adopted, seats: map[shard.ID]shard.Seats{},
 	}
 	maps.Copy(c.seats, o.Seats)
 	c.fitLayout()

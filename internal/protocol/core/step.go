@@ -50,9 +50,6 @@ func (c *Core) End() (shard.Instant, error) {
 	for _, changed := range host.Changed {
 		c.byID[changed.ID].set.Answer()
 	}
-	if c.answered != nil {
-		c.answered()
-	}
 	c.sets.Gather()
 	for i := 0; i < len(host.Changed) && host.Err == nil; i++ {
 		c.byID[host.Changed[i].ID].send(host.Now)

@@ -60,8 +60,10 @@ func (e *engine) share(line *sharedSteps, cause stepCause, input sharedInput) {
 	*own = input
 	if line.join(own) || <-own.leads {
 		served := 1
-		e.stepFor(cause, func(c *core.Core) { served = line.serve(c, e.beganAt) })
+		e.lock()
+		left, _ := e.run(cause, func(c *core.Core) { served = line.serve(c, e.beganAt) })
 		line.leave(served)
+		e.follow(left)
 	}
 	own.give = nil
 	sharedInputs.Put(own)

@@ -15,8 +15,8 @@ const keptItems = 16
 // counts it, so a connection has one only while it works.
 type workspace struct {
 	batch  []wire.Request
-	keys   []shard.Key     // Of the batch's gets.
-	writes []*wire.Request // Those of the batch that go to a step.
+	keys   []shard.Key  // Of the batch's gets.
+	writes []submission // Those of the batch that go to a step.
 
 	gets     []wire.PlainGet // They join the batch only if the cache cannot answer them.
 	getKeys  []shard.Key
