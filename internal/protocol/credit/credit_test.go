@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // capacity is the most that newModel's primary takes, in full steps and with no frames.
@@ -257,5 +258,83 @@ func TestNewWritesOnAFewLinksGoBeforeABacklogOnManyAtASlowPrimary(t *testing.T) 
 	m.run(0, 3)
 	if got := m.sum(from+3, to); got.confirmed < got.offered*95/100 {
 		t.Errorf("got %+v", got)
+	}
+}
+
+// A collection of garbage stops a starved primary for about a second.
+func TestAStopInAFloodLeavesNoBacklog(t *testing.T) {
+	m := newModel(6)
+	m.run(capacity/3, 5)
+	from, _ := m.run(5*capacity, 5)
+	m.busyUntil = m.now.Add(1500 * ms)
+	_, to := m.run(5*capacity, 10)
+	m.run(0, 13)
+	if got := m.sum(from, to); got.inTime < got.confirmed*9/10 || got.refusedLate+got.timedOut > 0 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAFloodTakesOnlyTheLateWritesThatAreRepeats(t *testing.T) {
+	for _, repeats := range []bool{false, true} {
+		m := newModel(1)
+		m.run(3*capacity, 3)
+		m.repeats = repeats
+		for range 100 {
+			m.offer(m.links[0], 1200*ms)
+		}
+		m.repeats = false
+		before, second := m.sum(m.second()-2, m.second()-1), m.second()
+		m.run(3*capacity, 3)
+		if served := m.sum(second-2, second-1).confirmed - before.confirmed; (served == 100) != repeats || (served == 0) == repeats {
+			t.Errorf("%d of 100 late writes were confirmed, and they were repeats: %v", served, repeats)
+		}
+	}
+}
+
+// A restarted primary's machine is full, so each write waits for about 400 ms however few there are.
+func TestABacklogUsesTheRoomThatASlowPrimaryHas(t *testing.T) {
+	const load, outage = 1500, 8
+	for _, links := range []int{6, 60} {
+		m := newModel(60)
+		m.perStep, m.perWrite, m.hidden = 40*ms, 120*time.Microsecond, 400*ms
+		m.linkOf = func() *modelLink { return m.links[m.random.IntN(6)] }
+		m.now = m.now.Add(outage * time.Second)
+		for i := range load * outage {
+			m.offer(m.links[i%links], time.Duration(i)*time.Second/load)
+		}
+		_, to := m.run(load, 13)
+		m.run(0, 2)
+		if got := m.sum(0, to); got.confirmed < got.offered*95/100 {
+			t.Errorf("with the backlog on %d links: %+v", links, got)
+		}
+	}
+}
+
+// liveOnes is a Sender whose writes with odd ids have ended.
+type liveOnes struct{ late int }
+
+func (*liveOnes) Waits(id wire.CallID) bool  { return id%2 == 0 }
+func (*liveOnes) Refuse(wire.CallID, Reason) {}
+
+func (s *liveOnes) Send(_ wire.CallID, t Ticket) {
+	if t.Late() {
+		s.late++
+	}
+}
+
+func TestALateWriteThatHasEndedTakesNoTurn(t *testing.T) {
+	now := shard.Instant(time.Hour)
+	q := Queue{Window: NewWindow(ms, true)}
+	for q.Len() == 0 {
+		q.Add(Write{Deadline: now.Add(timeout)}, now)
+	}
+	for i := range 1000 {
+		q.Add(Write{Deadline: now.Add(timeout)}, now)
+		q.Add(Write{ID: wire.CallID(i), Deadline: now.Add(timeout + time.Duration(i)), Late: true}, now)
+	}
+	q.Returned(Ticket{number: 10 * lateOneIn, leftAt: now})
+	var sender liveOnes
+	if q.Serve(&sender, now); sender.late != 10 {
+		t.Errorf("%d of %d writes were late ones", sender.late, 10*lateOneIn)
 	}
 }

@@ -12,7 +12,7 @@
 //
 // The queue sends writes in order, and those that an outage has left come last. If it has stood for most of a second
 // and still grows, the primary gets more writes than it can take. The queue then sends the newest, and refuses the rest.
-// Just after an outage the rest join its backlog instead.
+// Just after an outage the rest join its backlog instead. A stop in the middle of a flood is no outage.
 //
 // journal/credits.md has the measurements, and the designs that this one replaced.
 package credit

@@ -25,6 +25,8 @@ type Write struct {
 	Deadline shard.Instant
 	// Late says that its caller has waited so long that nobody can take the answer for prompt.
 	Late bool
+	// Repeat says that an earlier attempt may have committed, so a refusal would only make it come again.
+	Repeat bool
 	// OfShard counts the sender's open writes to the same shard.
 	OfShard int
 }
@@ -59,12 +61,13 @@ type Queue struct {
 	usualOfShard float64
 	level        int // The writes that were open when the queue last grew.
 	floodUntil   shard.Instant
-	backlogUntil shard.Instant // The last deadline of the writes that an outage has left.
+	backlogUntil shard.Instant // Until when the primary may be working off an outage.
 }
 
 type waiter struct {
 	id              wire.CallID
 	since, deadline shard.Instant
+	repeat          bool
 	late            bool // Set as it leaves.
 }
 
@@ -86,13 +89,10 @@ func (q *Queue) Add(w Write, now shard.Instant) Ticket {
 		q.level = 0
 		return q.spend(w.Late, now)
 	}
-	switch own := (waiter{id: w.ID, since: now, deadline: w.Deadline}); kind {
+	switch own := (waiter{id: w.ID, since: now, deadline: w.Deadline, repeat: w.Repeat}); kind {
 	case late:
-		heap.Push(&q.late, own)
-		q.level++                                            // A backlog that comes in slowly is no growing load.
-		if len(q.late) >= leastBacklog && !q.Delivers(now) { // A flood has late writes too, but its primary confirms others.
-			q.backlogUntil = max(q.backlogUntil, w.Deadline)
-		}
+		q.addLate(own, now)
+		q.level++ // A backlog that comes in slowly is no growing load.
 	case ofQuietShard:
 		q.quiet = append(q.quiet, own)
 	case ofBusyShard:
@@ -105,6 +105,23 @@ func (q *Queue) Add(w Write, now shard.Instant) Ticket {
 	return Ticket{}
 }
 
+// addLate also decides whether there has been an outage. A flood has late writes too. But its primary confirms
+// others, or has stopped for a moment in the middle of it.
+func (q *Queue) addLate(w waiter, now shard.Instant) {
+	heap.Push(&q.late, w)
+	if len(q.late) >= leastBacklog && !q.Delivers(now) && !q.shedding(now) {
+		q.backlogUntil = max(q.backlogUntil, min(w.deadline, now.Add(longestBacklog)))
+	}
+}
+
+// shedding reports a flood that no outage explains. Whatever cannot be in time is then refused.
+func (q *Queue) shedding(now shard.Instant) bool { return q.flooded(now) && now >= q.backlogUntil }
+
+// sheds reports that a late write would only take the place of one that can be in time. One of an outage's backlog keeps its turn.
+func (q *Queue) sheds(w waiter, now shard.Instant) bool {
+	return !w.repeat && w.since >= q.backlogUntil && q.shedding(now)
+}
+
 // noteGrowth begins a flood if the primary has worked as fast as it can for as long as the oldest write has waited.
 func (q *Queue) noteGrowth(now shard.Instant) {
 	old := func(line []waiter) bool { return len(line) > 0 && q.confirmedAt.Sub(line[0].since) > floodAfter }
@@ -114,7 +131,7 @@ func (q *Queue) noteGrowth(now shard.Instant) {
 }
 
 func (q *Queue) flooded(now shard.Instant) bool {
-	if !q.wasSlow(now) {
+	if !q.slow(now) {
 		q.floodUntil = 0
 	}
 	return now < q.floodUntil
@@ -123,8 +140,9 @@ func (q *Queue) flooded(now shard.Instant) bool {
 // Serve sends the writes that have credit, and refuses those that cannot be in time.
 // It must follow each batch of calls to Add, and of answers.
 func (q *Queue) Serve(s Sender, now shard.Instant) {
-	if q.stalled(now) || q.Refusing(now) {
-		q.takeOld(now, func(w waiter) { heap.Push(&q.late, w) })
+	makeLate := func(w waiter) { q.addLate(w, now) }
+	if (q.stalled(now) || q.Refusing(now)) && !q.shedding(now) {
+		q.takeOld(now, makeLate)
 	}
 	for len(q.late) > 0 && q.lacksTime(q.late[0], now) {
 		s.Refuse(heap.Pop(&q.late).(waiter).id, NoTime)
@@ -135,14 +153,20 @@ func (q *Queue) Serve(s Sender, now shard.Instant) {
 		case !s.Waits(next.id):
 		case next.since < now && q.lacksTime(next, now):
 			s.Refuse(next.id, NoTime)
+		case next.late && q.sheds(next, now):
+			s.Refuse(next.id, Flood)
 		default:
+			q.passed++
+			if next.late {
+				q.passed = 0
+			}
 			s.Send(next.id, q.spend(next.late, now))
 		}
 	}
 	switch { // This comes last, since the sender's own delay may be all that a write has waited for.
 	case !q.flooded(now):
 	case now < q.backlogUntil: // The primary may only be working off an outage, and then has room again in time for these.
-		q.takeOld(now, func(w waiter) { heap.Push(&q.late, w) })
+		q.takeOld(now, makeLate)
 	default:
 		q.takeOld(now, func(w waiter) {
 			q.floodUntil, q.level = now.Add(floodLife), 0
@@ -171,13 +195,16 @@ func (q *Queue) lateMayLeave(now shard.Instant) bool {
 	if q.passed >= lateOneIn-1 {
 		return q.hasRoom(ofBusyShard, now)
 	}
-	return q.prompt() == 0 && q.hasRoom(late, now)
+	kind := late
+	if q.ofServer && now < q.backlogUntil {
+		kind = ofOutage
+	}
+	return q.prompt() == 0 && q.hasRoom(kind, now)
 }
 
 // next takes the write whose turn it is, if there is credit for it.
 func (q *Queue) next(now shard.Instant) (_ waiter, ok bool) {
 	if len(q.late) > 0 && q.lateMayLeave(now) {
-		q.passed = 0
 		next := heap.Pop(&q.late).(waiter)
 		next.late = true
 		return next, true
@@ -189,7 +216,6 @@ func (q *Queue) next(now shard.Instant) (_ waiter, ok bool) {
 	if len(*line) == 0 || !q.hasRoom(kind, now) {
 		return waiter{}, false
 	}
-	q.passed++
 	waiting := *line
 	if last := len(waiting) - 1; q.flooded(now) {
 		*line = waiting[:last]

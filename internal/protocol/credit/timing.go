@@ -37,6 +37,9 @@ const (
 	floodWait  = 150 * time.Millisecond
 	floodLife  = 10 * time.Second
 
+	// An outage's backlog lasts until its deadlines, but one patient caller must not put off every refusal for longer than this.
+	longestBacklog = 15 * time.Second
+
 	// ReviewGap is how often a queue that is not empty must be served, even if no answer comes.
 	ReviewGap = 50 * time.Millisecond
 )

@@ -18,7 +18,7 @@ const (
 const promptShare = 4
 
 // A server's new writes always have leastWindow times its spare credits. A starved primary delays writes
-// however few they are, and its steps must stay full then.
+// however few they are, and its steps must stay full then. A primary is starved after an outage, so its backlog may fill most of that.
 const leastWindow = 5
 
 // A link has these until its primary has granted others. A server speaks for many clients, and there are few servers.
@@ -121,6 +121,7 @@ type writeKind int
 
 const (
 	late         writeKind = iota // Such writes come all at once, so they get no burst.
+	ofOutage                      // A late write of a server, while its primary recovers.
 	ofBusyShard                   // The usual kind.
 	ofQuietShard                  // It may use the spare credits twice, so it seldom waits for a hot shard's answers.
 )
@@ -136,11 +137,14 @@ func (w *Window) hasRoom(kind writeKind, now shard.Instant) bool {
 func (w *Window) size(kind writeKind, now shard.Instant) int {
 	spare := w.granted.Spare
 	size := int(w.earned) + spare
+	forLate := size - int(w.earned)/promptShare - spare/2
 	switch {
 	case w.Refusing(now):
 		return min(spare, serverCredits.Spare)
 	case kind == late:
-		return size - int(w.earned)/promptShare - spare/2
+		return forLate
+	case kind == ofOutage:
+		return max(forLate, leastWindow*spare*(promptShare-1)/promptShare)
 	case !w.slow(now):
 		size += w.granted.Burst
 	}
