@@ -9,8 +9,8 @@ import (
 // Consult takes a node's layout, if it answers with a newer one.
 func (r *Router) Consult(ctx context.Context, id shard.NodeID) {
 	if node, known := r.Layout().Node(id); known {
-		if found := describeAny(ctx, []string{node.Addr}, r.opts, r.Layout()); found.err == nil {
-			r.SetLayout(found.layout)
+		if found, err := r.opts.fetcher().Fetch(ctx, []string{node.Addr}, r.Layout()); err == nil {
+			r.SetLayout(found.Layout)
 		}
 	}
 }

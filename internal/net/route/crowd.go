@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/net/layouts"
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -85,7 +86,7 @@ func (r *Router) noticed(p *peer, n *connection, notice link.Notice) {
 		r.budget.dialled = max(r.budget.dialled, now)
 	}
 	if !needed && notice == link.Closed {
-		r.drop(p, errClosed, now)
+		r.drop(p, layouts.ErrAskedToWait, now)
 	}
 }
 

@@ -2,8 +2,8 @@ package route
 
 import (
 	"context"
-	"encoding/json"
 
+	"github.com/cascade-kv/cascade/internal/net/layouts"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -40,7 +40,7 @@ func (r *Router) update(ctx context.Context, plan Plan) *Error {
 	if result.Err != nil && result.Err.Code != wire.Trimmed {
 		return result.Err
 	}
-	if next, err := revised(have, result.Response.Document); result.Err == nil && err == nil {
+	if next, err := layouts.Revised(have, result.Response.Document); result.Err == nil && err == nil {
 		r.SetLayout(next)
 		return nil
 	}
@@ -50,7 +50,7 @@ func (r *Router) update(ctx context.Context, plan Plan) *Error {
 // describe adopts some node's whole layout, if that is newer.
 func (r *Router) describe(ctx context.Context, plan Plan) Result {
 	result := r.Do(ctx, &wire.Request{Verb: wire.Describe}, plan)
-	if layout := new(placement.Layout); result.Err == nil && json.Unmarshal(result.Response.Document, layout) == nil && checkLayout(layout) == nil {
+	if layout, err := layouts.Parse(result.Response.Document); result.Err == nil && err == nil {
 		r.SetLayout(layout)
 	}
 	return result

@@ -1,46 +1,18 @@
 package route
 
 import (
-	"encoding/json"
 	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 
+	"github.com/cascade-kv/cascade/internal/net/layouts"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 const maxRefreshDoublings = 2 // Of that time, while they fail.
-
-// checkLayout checks everything that the router indexes by.
-func checkLayout(l *placement.Layout) error {
-	if l.Shards() < 1 || l.Shards() > shard.MaxShards {
-		return fmt.Errorf("it has %d shards", l.Shards())
-	}
-	for id, home := range l.Homes {
-		if home.Group < 0 || int(home.Group) >= len(l.Groups) || len(l.Groups[home.Group].Nodes) == 0 {
-			return fmt.Errorf("shard %d has no nodes", id)
-		}
-		if home.Move.Other < 0 || int(home.Move.Other) >= len(l.Groups) {
-			return fmt.Errorf("shard %d moves to no group", id)
-		}
-	}
-	for _, g := range l.Groups {
-		for _, id := range g.Nodes {
-			if _, ok := l.Node(id); !ok {
-				return fmt.Errorf("node %q has no address", id)
-			}
-		}
-	}
-	regions := len(l.Distances.Regions)
-	if len(l.Distances.RTT) < regions || slices.ContainsFunc(l.Distances.RTT, func(row []float64) bool { return len(row) < regions }) {
-		return errors.New("its table of round trips is not square")
-	}
-	return l.RegionHomes.Check()
-}
 
 // refresh fetches the layout in the background, since it may be outdated.
 func (r *Router) refresh(now shard.Instant) {
@@ -58,8 +30,8 @@ func (r *Router) refresh(now shard.Instant) {
 		addrs = slices.Insert(addrs, at, nodes[rand.N(len(nodes))].Addr, nodes[rand.N(len(nodes))].Addr)
 	}
 	go func() {
-		if found := describeAny(r.ctx, addrs, r.opts, r.Layout()); found.err == nil {
-			r.SetLayout(found.layout)
+		if found, err := r.opts.fetcher().Fetch(r.ctx, addrs, r.Layout()); err == nil {
+			r.SetLayout(found.Layout)
 			r.mu.Lock()
 			defer r.unlock()
 			r.refreshes = 0
@@ -142,7 +114,7 @@ func (r *Router) revise(p *peer, now shard.Instant) {
 	r.start(r.newCall(&wire.Request{Verb: wire.Revise, Version: have.Version}, Plan{Node: p.ID, Timeout: dialTimeout}, ReceiverFunc(func(result *Result) {
 		next, err := have, error(result.Err)
 		if result.Err == nil {
-			next, err = revised(have, result.Response.Document)
+			next, err = layouts.Revised(have, result.Response.Document)
 		}
 		if err == nil {
 			r.SetLayout(next)
@@ -169,19 +141,6 @@ func (r *Router) fetchLayout(p *peer, now shard.Instant) {
 	}
 	r.nextRefresh = now.Add(refreshGap)
 	go r.describe(r.ctx, Plan{Node: p.ID, Timeout: dialTimeout})
-}
-
-// revised applies the answer to a wire.Revise.
-func revised(have *placement.Layout, document []byte) (*placement.Layout, error) {
-	var changes []placement.Change
-	if err := json.Unmarshal(document, &changes); err != nil || len(changes) == 0 {
-		return have, err
-	}
-	next, err := have.Apply(changes...)
-	if err != nil {
-		return nil, err
-	}
-	return next, checkLayout(next)
 }
 
 // Layout returns the current layout.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/layouts"
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/placement"
@@ -42,7 +43,7 @@ type goClients struct {
 	held    *link.Holdings
 	stopped <-chan struct{}
 
-	layouts  route.Layouts
+	layouts  layouts.History
 	noting   sync.Mutex
 	lastSeen *placement.Layout // The newest that a client has been told of.
 }

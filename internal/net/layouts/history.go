@@ -1,4 +1,4 @@
-package route
+package layouts
 
 import (
 	"encoding/json"
@@ -14,9 +14,9 @@ import (
 // KeptChanges is how many changes a client may miss and still not need a whole layout.
 const KeptChanges = 512
 
-// Layouts is what a node or a gateway keeps so that a new layout costs it and its routers little.
+// History is what a node or a gateway keeps so that a new layout costs it and its routers little.
 // The zero value has no changes. It is safe for concurrent use.
-type Layouts struct {
+type History struct {
 	mu      sync.Mutex
 	changes []placement.Change             // The latest, in order.
 	encoded weak.Pointer[[]byte]           // It is as large as the layout, and seldom asked for.
@@ -24,14 +24,14 @@ type Layouts struct {
 }
 
 // Note takes the next change. Call it before anybody is given the layout that it leads to.
-func (l *Layouts) Note(change placement.Change) {
+func (l *History) Note(change placement.Change) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.changes = append(l.changes[max(0, len(l.changes)+1-KeptChanges):], change)
 }
 
 // Encode returns the answer to wire.Describe.
-func (l *Layouts) Encode(layout *placement.Layout) ([]byte, error) {
+func (l *History) Encode(layout *placement.Layout) ([]byte, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if kept := l.encoded.Value(); kept != nil && l.of.Value() == layout {
@@ -45,7 +45,7 @@ func (l *Layouts) Encode(layout *placement.Layout) ([]byte, error) {
 }
 
 // Revise answers wire.Revise for a server whose own layout has the version newest.
-func (l *Layouts) Revise(have, newest shard.LayoutVersion, out *wire.Response) (err error) {
+func (l *History) Revise(have, newest shard.LayoutVersion, out *wire.Response) (err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch i := slices.IndexFunc(l.changes, func(c placement.Change) bool { return c.From == have }); {
