@@ -12,6 +12,7 @@ const (
 	readsPerThread = 125_000
 	readsPerWrite  = 5    // What a write costs the generator, with its share of lag samples.
 	murmurWeight   = 2    // Pages cost more to check than values.
+	crowdWeight    = 4    // A crowd's request often wakes its connection's writer.
 	thinPerThread  = 3000 // A thin client's request has its own packets and wake-ups.
 	gcPercent      = 400
 	// A pooled load keeps a thread about half busy with pooledPerThread reads. A request that travels alone costs as much as readsPerLone.

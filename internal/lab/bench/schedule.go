@@ -40,7 +40,11 @@ func (l *Load) startOpenLoops(ctx context.Context, writes, reads float64, at aim
 // startStreams splits the rates among as few streams as will carry them.
 func (l *Load) startStreams(ctx context.Context, writes, reads float64, at aim, onBeat bool) {
 	rate := writes + reads/l.workload.readsPerDraw()
-	streams := math.Ceil(sendingThreads(writes, reads))
+	threads := sendingThreads(writes, reads)
+	if l.opts.CrowdOnly && !onBeat {
+		threads *= crowdWeight
+	}
+	streams := math.Ceil(threads)
 	for range int(streams) {
 		s := l.newSource()
 		s.aim, s.onBeat = at, onBeat
