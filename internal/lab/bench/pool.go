@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
@@ -19,6 +19,9 @@ import (
 
 // beat is how often the pooled reads are drawn. Between machines, a gateway would hold them as long for their frame.
 const beat = 3 * time.Millisecond
+
+// longestDraw is how much of its schedule a late stream submits at once. Fuller frames let it catch up, and much more would cause hedges.
+const longestDraw = 8 * beat
 
 // standIn takes the place of one gateway. It merges no reads, since a generator's few users make its hot keys too hot.
 type standIn struct {
@@ -35,13 +38,22 @@ func (g *standIn) submit(req *wire.Request, plan route.Plan, to route.Receiver) 
 // pool is a load's stand-ins.
 type pool struct {
 	all []*standIn
-	// drawing is held for reading while a beat's reads are submitted, so that they leave together.
-	drawing sync.RWMutex
+	// drawn is closed once the last beat's reads have been submitted. Frames wait for that, so those reads leave together.
+	drawn atomic.Pointer[chan struct{}]
+}
+
+// draw keeps the stand-ins' frames back while submit runs.
+func (p *pool) draw(submit func()) {
+	drawn := make(chan struct{})
+	defer close(drawn)
+	p.drawn.Store(&drawn)
+	submit()
 }
 
 func (p *pool) awaitDrawn() {
-	p.drawing.Lock()
-	defer p.drawing.Unlock()
+	if drawn := p.drawn.Load(); drawn != nil {
+		<-*drawn
+	}
 }
 
 func (p *pool) frames() (frames uint64) {

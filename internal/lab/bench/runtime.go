@@ -33,9 +33,9 @@ func TuneProcess(o Options) {
 	writes, reads := o.WriteRate+o.Burst.WriteRate, o.ReadRate+o.Burst.ReadRate
 	threads := spareThreads + o.busyThreads(writes, reads)
 	if o.Pooled > 0 && !o.Burst.RESP {
-		threads = (reads + readsPerLone*(writes+(1-o.Pooled)*reads)) / pooledPerThread
+		threads = 1 + (reads+readsPerLone*(writes+(1-o.Pooled)*reads))/pooledPerThread // The first is for surveys.
 	}
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(1, int(math.Ceil(threads)))))
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), int(math.Ceil(threads))))
 }
 
 // sendingThreads estimates how many threads the open loop needs for sending, with

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"math"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -89,19 +90,22 @@ func (s *source) stream(ctx context.Context, rate float64, send func()) {
 	}
 	s.due = s.load.now()
 	advance()
-	for sent := 0; ctx.Err() == nil; {
-		woke := s.load.now()
-		if s.onBeat {
-			s.load.pool.drawing.RLock()
-		}
-		for end := min(woke, s.due+longestNap); s.due <= end; advance() {
+	sent := 0
+	sendUntil := func(end time.Duration) {
+		for ; s.due <= end; advance() {
 			if sent++; sent%delaySampling == 0 {
 				s.load.period.Load().recordSendDelay(s.load.now() - s.leavesAt(s.due))
 			}
 			send()
 		}
-		if s.onBeat {
-			s.load.pool.drawing.RUnlock()
+	}
+	for ctx.Err() == nil {
+		woke := s.load.now()
+		if s.onBeat { // A stream that is late must not keep the frames back for all that it has missed.
+			s.load.pool.draw(func() { sendUntil(min(woke, s.due+longestDraw)) })
+			runtime.Gosched()
+		} else {
+			sendUntil(min(woke, s.due+longestNap))
 		}
 		if nap := max(s.leavesAt(s.due), woke+gap) - s.load.now(); nap > 0 {
 			alarm.Set(min(nap, longestNap))
