@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -86,6 +87,8 @@ type question[Document any] struct {
 	request func(shard.NodeID) wire.Request
 	author  func(*Document) shard.NodeID
 	take    func(*Document) // Called for one answer at a time.
+	// decoders bounds the answers that are decoded at once, while several nodes are asked.
+	decoders chan struct{}
 }
 
 // gather asks nodes in parallel, and notes in s those that do not answer. Many answers at once can
@@ -102,6 +105,8 @@ func (q question[Document]) askEach(ctx context.Context, router *route.Router, s
 	var mu sync.Mutex
 	var asking errgroup.Group
 	asking.SetLimit(maxParallel)
+	// An answer takes milliseconds to decode. One processor is left for the caller's other work, such as a load that is being timed.
+	q.decoders = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1))
 	for _, node := range nodes {
 		asking.Go(func() error {
 			began := time.Now()
@@ -128,6 +133,10 @@ func (q question[Document]) ask(ctx context.Context, router *route.Router, node 
 	result := router.Do(ctx, &req, route.Plan{Node: node, Timeout: timeoutFor(router.Layout(), router.Reach(), node)})
 	if result.Err != nil {
 		return nil, result.Err.Reason
+	}
+	if q.decoders != nil {
+		q.decoders <- struct{}{}
+		defer func() { <-q.decoders }()
 	}
 	answer = new(Document)
 	if err := json.Unmarshal(result.Response.Document, answer); err != nil {
