@@ -92,10 +92,10 @@ func (q *querier) run(req *wire.Request, budget command.Budget) {
 	}
 }
 
-// answer returns a reply in the view's arena. That of a large collection is worth caching, unless its head gave all of it.
+// answer returns a reply in the view's arena. It caches one that rests on one version of one collection, since copying that is far quicker than wording it.
 func (q *querier) answer(key []byte, query shard.Command) []byte {
-	head, visits := q.view.Row(key), q.runner.Spent()
-	cacheable := head.Type.IsLarge() && query.HasOneKey()
+	head := q.view.Row(key)
+	cacheable := head.Type != shard.TypeString && query.HasOneKey()
 	if cacheable {
 		if reply := q.view.Recall(&head, query); reply != nil {
 			return reply
@@ -105,7 +105,7 @@ func (q *querier) answer(key []byte, query shard.Command) []byte {
 	if q.runner.Stopped() {
 		return nil
 	}
-	if cacheable && q.runner.Spent() > visits && !q.runner.Varies {
+	if cacheable && !q.runner.Varies {
 		q.view.Remember(&head, query, reply)
 	}
 	return q.view.Keep(reply)

@@ -118,7 +118,7 @@ func (r *reads) countOf(sent wire.Sent, arrival shard.Instant) wire.Sent {
 // bytes are in arena, which it resets. It leaves a long query to Read.
 func (r *reads) TryRead(req *wire.Request, arrival shard.Instant, out *wire.Response, arena *state.Arena) bool {
 	answered, large := r.trySparing(req, arrival, out, arena)
-	if !large || mayBeLong(req) {
+	if !large || mayBeLong(req) || arena.MemoryOnly { // Those in bulk may be waiting for the disk.
 		return answered
 	}
 	r.bulk.enter()

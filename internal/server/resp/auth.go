@@ -96,10 +96,16 @@ func (c *conn) logIn(token string) bool {
 	return access != auth.None
 }
 
+// tokenHolds reports that the connection has no token, or one that was lately found good.
+func (c *conn) tokenHolds() bool {
+	l := &c.login
+	return l.token == "" || clock.Now().Sub(l.reviewed) < reviewInterval || c.logIn(l.token)
+}
+
 // reviewLogin comes before each command, since those before it may have taken any time.
 func (c *conn) reviewLogin() {
 	l := &c.login
-	if l.token == "" || clock.Now().Sub(l.reviewed) < reviewInterval || c.logIn(l.token) {
+	if c.tokenHolds() {
 		return
 	}
 	if l.writing && l.lapse.end == 0 {

@@ -25,6 +25,9 @@ func keyCommands() (table []handler) {
 		if row.Has(command.Writes) {
 			cmd.needs = auth.ReadWrite
 		}
+		if row.Has(command.Reads) {
+			cmd.hold = holdCall
+		}
 		if !row.HasPlan() {
 			cmd.level = row.Level
 		}
@@ -35,30 +38,11 @@ func keyCommands() (table []handler) {
 
 // startCall starts a command that hasStep.
 func (c *conn) startCall(cmd *handler, a args) {
-	quickQuery := c.view.readOnly && cmd.needs == auth.ReadOnly && !cmd.hasPlan()
-	if quickQuery && c.answerQuery(cmd.onKeys, a) {
-		return
-	}
 	if s, bad := c.stepOf(cmd, a.clone()); bad != nil {
 		c.fail(bad)
 	} else {
 		c.startStep(&s)
 	}
-}
-
-// answerQuery is the hot path of a quick read of one key, and allocates nothing. It reports whether it has answered.
-func (c *conn) answerQuery(cmd *command.Command, a args) bool {
-	call, bad := cmd.Split(a[1:])
-	if bad != nil || len(call.Keys) > 1 || len(call.Keys[0]) > shard.MaxKeyBytes || c.server.opts.Gateway {
-		return false
-	}
-	c.oneQuery[0] = call.Append(c.queryRoom[:0], c.out.Dialect)
-	c.request = wire.Request{
-		Verb: wire.Get, Shard: shard.Of(call.Keys[0], c.server.opts.Shards), Keys: call.Keys, Queries: c.oneQuery[:], MaxAge: c.view.maxAge,
-	}
-	answered := c.answerNow(replyQuery)
-	c.oneQuery[0] = nil
-	return answered
 }
 
 // stepOf takes a command that hasStep, and keeps its words.
@@ -121,7 +105,26 @@ func (s *step) runsCommand() bool {
 // csCall is (CS.READ | CS.WRITE) key [options] DO command arguments. It gives a command on keys the options
 // of a CS. read or write, and its position.
 func (c *conn) csCall(a args) {
-	a = a.clone()
+	call, options, bad := c.splitCall(a.clone())
+	switch {
+	case bad != nil:
+		c.fail(bad)
+	case call.Has(command.Reads):
+		s := c.commandStep(call)
+		s.reply = replyPlacedQuery
+		c.startQuery(s, options)
+	default:
+		p, op := batchParser{words: options}, call.Op(c.out.Dialect)
+		for p.bad == nil && len(p.words) > 0 {
+			p.option(&op, p.take(nil))
+		}
+		p.write.Ops = []shard.Op{op}
+		c.startWrite(&p, replyPlacedCommand)
+	}
+}
+
+// splitCall returns the command and the options of CS.READ or CS.WRITE.
+func (c *conn) splitCall(a args) (call command.Call, options args, bad *wire.Refusal) {
 	end := 2
 	for ; end < len(a) && !is(a[end], "do"); end++ {
 		if is(a[end], "id") {
@@ -129,42 +132,38 @@ func (c *conn) csCall(a args) {
 		}
 	}
 	if end >= len(a)-1 {
-		c.fail(invalid("syntax error: %s takes a key, any options, DO, and a command on that key", a[0]))
-		return
+		return call, nil, invalid("syntax error: %s takes a key, any options, DO, and a command on that key", a[0])
 	}
-	call, bad := command.Parse(a[end+1:])
-	if bad != nil {
-		c.fail(bad)
-		return
-	}
-	s := c.commandStep(call)
-	reply := func(o *output, r *result) {
-		inner := o.inner()
-		if s.reply(&inner, r); inner.Buf[0] == '-' {
-			o.Ready(inner.Buf)
-			return
-		}
-		o.Array(3)
-		o.Ready(inner.Buf)
-		o.place(r.shard, r.position)
-	}
+	call, bad = command.Parse(a[end+1:])
 	switch {
+	case bad != nil:
 	case c.server.level() < call.Level:
-		c.fail(command.ErrLevel(call.Name, call.Level))
+		bad = command.ErrLevel(call.Name, call.Level)
 	case string(call.Keys[0]) != string(a[1]):
-		c.fail(invalid("the key of %s must be the first key of its command", a[0]))
+		bad = invalid("the key of %s must be the first key of its command", a[0])
 	case call.Has(command.Writes) != is(a[0], "cs.write"):
-		c.fail(invalid("CS.WRITE is for the commands that write, and CS.READ for the others"))
-	case call.Has(command.Reads):
-		c.startQuery(step{keys: s.keys, queries: s.queries, reply: reply}, a[2:end])
-	default:
-		p, op := batchParser{words: a[2:end]}, call.Op(c.out.Dialect)
-		for p.bad == nil && len(p.words) > 0 {
-			p.option(&op, p.take(nil))
-		}
-		p.write.Ops = []shard.Op{op}
-		c.startWrite(&p, reply)
+		bad = invalid("CS.WRITE is for the commands that write, and CS.READ for the others")
 	}
+	return call, a[2:end], bad
+}
+
+func replyPlacedQuery(o *output, r *result) { o.withPlace(r.rows[0].Value, r) }
+
+func replyPlacedCommand(o *output, r *result) {
+	inner := o.inner()
+	replyCommand(&inner, r)
+	o.withPlace(inner.Buf, r)
+}
+
+// withPlace writes a command's reply with its shard and position, unless it is an error.
+func (o *output) withPlace(reply []byte, r *result) {
+	if reply[0] == '-' {
+		o.Ready(reply)
+		return
+	}
+	o.Array(3)
+	o.Ready(reply)
+	o.place(r.shard, r.position)
 }
 
 func (c *conn) startQuery(s step, words args) {

@@ -43,6 +43,8 @@ type handler struct {
 	onKeys *command.Command                 // Its row in the engine's table.
 	plan   func(args) (step, *wire.Refusal) // It may keep the words.
 	run    func(*conn, args)                // Runs once all earlier commands are answered.
+
+	hold holder // Set if it only reads, so that a turn can answer it.
 }
 
 func (c *handler) takes(words int) bool { return words == c.arity || c.arity < 0 && words >= -c.arity }
@@ -72,10 +74,10 @@ func init() {
 
 func positionCommands() []handler {
 	table := []handler{
-		{name: "cs.get", arity: -2, needs: auth.ReadOnly, keys: oneKey, start: (*conn).csGet},
-		{name: "cs.mget", arity: -3, needs: auth.ReadOnly, keys: keySpan{2, 2, 1}, start: (*conn).csMGet},
-		{name: "cs.scan", arity: -2, needs: auth.ReadOnly, keys: oneKey, start: (*conn).csScan},
-		{name: "cs.read", arity: -4, needs: auth.ReadOnly, keys: oneKey, start: (*conn).csCall},
+		{name: "cs.get", arity: -2, needs: auth.ReadOnly, keys: oneKey, start: (*conn).csGet, hold: holdGet},
+		{name: "cs.mget", arity: -3, needs: auth.ReadOnly, keys: keySpan{2, 2, 1}, start: (*conn).csMGet, hold: holdMGet},
+		{name: "cs.scan", arity: -2, needs: auth.ReadOnly, keys: oneKey, start: (*conn).csScan, hold: holdScan},
+		{name: "cs.read", arity: -4, needs: auth.ReadOnly, keys: oneKey, start: (*conn).csCall, hold: holdRead},
 		{name: "cs.write", arity: -4, needs: auth.ReadWrite, keys: oneKey, start: (*conn).csCall},
 		{name: "cs.changes", arity: -5, needs: auth.ReadOnly, start: (*conn).csChanges},
 		{name: "fcall", arity: -4, needs: auth.ReadWrite, keys: keySpan{3, 3, 1}}, // It only stands for another: see resolve.

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/protocol/command"
@@ -78,10 +77,6 @@ func (f *fakeCluster) locked(do func()) {
 	defer f.mu.Unlock()
 	do()
 }
-
-func (f *fakeCluster) ReadCached([]shard.Key, time.Duration, shard.Instant, *state.Hits, int) {}
-
-func (f *fakeCluster) ServedCached([]shard.Key, shard.Instant, *state.Hits) {}
 
 func (f *fakeCluster) AwaitProofs(context.Context, []shard.ID, shard.Instant) {}
 

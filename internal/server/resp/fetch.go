@@ -2,22 +2,33 @@ package resp
 
 import (
 	"context"
-	"net"
+	"math/bits"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/net/poll"
 	"github.com/cascade-kv/cascade/internal/net/route"
-	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// This file is a gateway's hot path, and allocates nothing. The quick GETs, MGETs, CS.GETs and CS.SCANs that a connection holds go straight to the router,
-// where those of all connections share frames. A read can be repeated, so whatever is refused, large, out of order
-// or slow starts again in the flow. See journal/gateway-reads.md.
+// This file finds a turn's rows for a gateway. The keys of all members go in one request for each shard, with no goroutine.
+// A node words the replies to queries, and they pass through as they are. A read can be repeated, so whatever
+// is refused, large, out of order or slow starts again in its connection's flow. See journal/gateway-reads.md.
+
+const (
+	// maxPartKeys keeps a request within what a node answers at once.
+	maxPartKeys = 64
+	// sharedLook is the longest that a member with all its answers waits for those of the others.
+	sharedLook = 2 * time.Millisecond
+	// fetchLook is the longest that a slow request holds up a later command, or a read of its connection that has ended.
+	fetchLook = 10 * time.Millisecond
+	// fetchTimeout keeps a fetch and the flow's DefaultTimeout together within the 5 s of stock clients.
+	fetchTimeout = 400 * time.Millisecond
+)
 
 // Fetcher starts requests without a goroutine for each.
 type Fetcher interface {
@@ -27,209 +38,225 @@ type Fetcher interface {
 	Fetched(keys int, began shard.Instant)
 }
 
-// fetch is a connection's reads at the router.
+// fetch is a turn's requests at the router.
 type fetch struct {
-	keys  []fetchedKey
-	began shard.Instant
-	done  chan struct{}
-	look  *time.Timer
+	parts  []*part // Those up to their capacity are kept for the next turn.
+	latest []*part // By shard.
+	slots  []slot  // By place in the turn's keys.
 
-	mu     sync.Mutex
-	open   int
-	parked net.Conn // The connection's socket, while it is parked.
-	values output
-	result result // For a reply.
-	bytes  int    // Of all values that have come.
-	room   int    // For those that are kept.
+	open atomic.Int32
+	room atomic.Int64 // For the answers' bytes.
+	done chan struct{}
+	look *time.Timer
 }
 
-// fetchedKey is one read of a fetch.
-type fetchedKey struct {
-	of         *fetch
-	call       wire.CallID
-	served     bool
-	exists     bool
-	position   shard.Position
-	reply      func(*output, *result) // Nil unless it is an ownRead.
-	start, end int                    // Of its value, or else of that reply.
+// slot is where a key's row comes.
+type slot struct {
+	*part
+	row int
 }
 
-var fetches = sync.Pool{New: func() any { return &fetch{done: make(chan struct{}, 1), look: time.NewTimer(fetchLook)} }}
-
-func (k *fetchedKey) Receive(r *route.Result) {
-	f, rows := k.of, r.Response.Rows
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	switch k.position, k.start = r.Response.Position, len(f.values.Buf); {
-	case r.Err != nil:
-	case k.reply != nil:
-		if k.served = f.takes(rows); k.served {
-			f.result = result{shard: r.Shard, position: k.position, rows: rows}
-			k.reply(&f.values, &f.result)
-			f.result.rows = nil
-		}
-	case len(rows) == 1 && rows[0].Type == shard.TypeString:
-		if k.served, k.exists = f.takes(rows), rows[0].Exists(); k.served {
-			f.values.Buf = append(f.values.Buf, rows[0].Value...)
-		}
-	}
-	k.end = len(f.values.Buf)
-	if f.open--; f.open == 0 {
-		if f.done <- struct{}{}; f.parked != nil {
-			link.Unpark(f.parked)
-		}
-	}
+// partKind says which reads may share a request, so that none waits long for what only another needs.
+type partKind struct {
+	private bool // It has a page, or names a position of its own.
+	queries bool
+	ageBits int // A young connection's reads must be fresher.
 }
 
-// takes counts the rows of an answer, and reports whether there is room for them.
-func (f *fetch) takes(rows []shard.Row) bool {
-	for i := range rows {
-		f.bytes += len(rows[i].Key) + len(rows[i].Value)
-	}
-	return f.bytes <= f.room
+// part is one request. Receive sets its results, and then ended.
+type part struct {
+	of      *fetch
+	kind    partKind
+	earlier *part // Of the same shard.
+	request wire.Request
+	call    wire.CallID
+
+	ended    atomic.Bool
+	served   bool
+	position shard.Position
+	rows     []shard.Row
+	bytes    []byte // Those of the rows.
 }
 
-// startFetch sends the held keys to the router, and reports whether it has.
-func (c *conn) startFetch() bool {
-	router, flow, n := c.server.opts.Fetcher, &c.flow, len(c.gets)
-	if router == nil || flow.busy() || c.held.usual*n > c.held.free || !c.held.known && n > 1 {
-		return false
-	}
-	f := fetches.Get().(*fetch)
-	f.keys, f.values = slices.Grow(f.keys[:0], n)[:n], output{Writer: command.Writer{Buf: f.values.Buf[:0], Dialect: c.out.Dialect}}
-	f.began, f.open, f.bytes, f.room = c.view.arrival, n, 0, c.held.free
-	c.fetch = f
-	i := 0
-	for _, read := range c.heldReads {
-		for end := i + read.keys; i < end; i++ {
-			k := &f.keys[i]
-			*k = fetchedKey{of: f}
-			if c.requestKey(&c.gets[i]); read.own != nil {
-				read.own.narrow(&c.request)
-				k.reply = read.own.reply()
-			}
-			c.server.backend.raise(&c.request, &c.view)
-			k.call = router.Submit(&c.request, route.Plan{Timeout: fetchTimeout}, k)
+// Receive implements route.Receiver.
+func (p *part) Receive(r *route.Result) {
+	f, rows := p.of, r.Response.Rows
+	fits := r.Response.Position >= p.request.After && (p.request.Verb == wire.Scan || len(rows) == len(p.request.Keys))
+	if size := sizeOf(rows); r.Err == nil && fits && f.room.Add(-int64(size)) >= 0 {
+		p.served, p.position, p.rows, p.bytes = true, r.Response.Position, append(p.rows, rows...), slices.Grow(p.bytes, size)
+		for i := range p.rows {
+			row := &p.rows[i]
+			row.Key, row.Value = p.keep(row.Key), p.keep(row.Value)
 		}
 	}
-	return true
-}
-
-// fetchAlone ends a batch. If that was one GET, it starts its fetch for parkFetch, and reports true.
-func (c *conn) fetchAlone() bool {
-	const getAndEnd = 2
-	return len(c.gets) == 1 && c.batchCommands == getAndEnd && c.idle.resume != nil && c.stream.cursor() == c.stream.received && c.startFetch()
-}
-
-// parkFetch reports that the connection needs no goroutine until its fetch ends or more input comes.
-func (c *conn) parkFetch() bool {
-	f, socket := c.fetch, c.stream.socket
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.open > 0 && link.Park(socket, c.idle.resume) {
-		f.parked = socket
+	p.ended.Store(true)
+	if f.open.Add(-1) == 0 {
+		f.done <- struct{}{}
 	}
-	return f.parked != nil
 }
 
-// finishFetch ends the batch of fetchAlone, and reports whether the connection goes on.
-func (c *conn) finishFetch() bool {
-	c.fetch.mu.Lock()
-	c.fetch.parked = nil
-	c.fetch.mu.Unlock()
-	c.answerGets()
-	return c.finishBatch()
+func (p *part) keep(b []byte) []byte {
+	p.bytes = append(p.bytes, b...)
+	return p.bytes[len(p.bytes)-len(b):]
 }
 
-// fetchGets answers the first of the held commands, and returns their number and that of their keys.
-func (c *conn) fetchGets() (commands, keys int) {
-	if c.fetch == nil && !c.startFetch() {
-		return 0, 0
+func (t *turn) fetchAll() {
+	f, router := &t.fetch, t.server.opts.Fetcher
+	if f.done == nil {
+		f.latest, f.done, f.look = make([]*part, t.server.opts.Shards), make(chan struct{}, 1), time.NewTimer(fetchLook)
 	}
-	f := c.fetch
-	c.awaitFetch(f)
-	if c.reviewLogin(); c.login.access >= auth.ReadOnly {
-		commands, keys = c.replyFetched(f)
+	room := 0
+	for i := range t.members {
+		m := &t.members[i]
+		for n := range m.reads {
+			t.plan(m, &m.reads[n])
+		}
+		room += m.held.free
 	}
-	if c.held.usual = f.bytes / len(f.keys); keys > 0 {
-		c.held.known = true
-		c.server.opts.Fetcher.Fetched(keys, f.began)
+	f.room.Store(int64(room))
+	f.open.Store(int32(len(f.parts)))
+	for _, p := range f.parts {
+		p.call = router.Submit(&p.request, route.Plan{Timeout: fetchTimeout}, p)
 	}
-	c.fetch = nil
-	fetches.Put(f)
-	c.flushIfFull()
-	return commands, keys
+	t.wait(t.awaitParts)
+	for i := range t.members {
+		if m := &t.members[i]; !m.released {
+			t.answerFetched(m)
+		}
+	}
+	f.reset()
 }
 
-// awaitFetch returns once every read has ended. It cancels slow ones that hold anything else up.
-func (c *conn) awaitFetch(f *fetch) {
-	if c.pause(); len(f.done) > 0 {
-		<-f.done
-		return
+// plan puts a read's keys in requests.
+func (t *turn) plan(m *member, r *heldRead) {
+	f, keys := &t.fetch, t.keysOf(r)
+	step := 1
+	if r.query != nil {
+		step = len(keys)
 	}
-	followed := c.commandBytes > 0 || c.stream.cursor() < c.stream.received
-	c.await(func() { c.outwaitFetch(f, followed) })
+	for ; len(keys) > 0; keys = keys[step:] {
+		b, id := t.server.backend, keys[0].Shard
+		after, maxAge := b.raised(id, r.after, r.maxAge, &m.view)
+		kind := partKind{queries: r.query != nil, ageBits: bits.Len64(uint64(maxAge))}
+		kind.private = r.page != nil || (r.after != 0 || m.view.resumed != nil) && after > b.session.After(id)
+		p := f.partFor(id, kind)
+		req := &p.request
+		req.After, req.MaxAge = max(req.After, after), min(req.MaxAge, maxAge)
+		for i := range step {
+			f.slots = append(f.slots, slot{p, len(req.Keys) + i})
+		}
+		r.addTo(req, keys[:step])
+	}
 }
 
-// outwaitFetch is told whether more input is in hand, since the early sender has the stream.
-func (c *conn) outwaitFetch(f *fetch, followed bool) {
-	for {
-		f.look.Reset(fetchLook)
+func (f *fetch) partFor(id shard.ID, kind partKind) *part {
+	const mostSearched = 4
+	for p, n := f.latest[id], 0; p != nil && n < mostSearched && !kind.private; p, n = p.earlier, n+1 {
+		if p.kind == kind && len(p.request.Keys) < maxPartKeys {
+			return p
+		}
+	}
+	f.parts = slices.Grow(f.parts, 1)[:len(f.parts)+1]
+	last := &f.parts[len(f.parts)-1]
+	if *last == nil {
+		*last = &part{of: f}
+	}
+	p := *last
+	p.kind, p.request.Verb, p.request.Shard, p.request.After, p.request.MaxAge = kind, wire.Get, id, 0, shard.MaxAge
+	if !kind.private {
+		p.earlier, f.latest[id] = f.latest[id], p
+	}
+	return p
+}
+
+func (f *fetch) reset() {
+	const keptPartBytes = 16 << 10
+	for _, p := range f.parts {
+		req := &p.request
+		f.latest[req.Shard], p.earlier, p.served = nil, nil, false
+		req.Keys, req.Queries, req.Range = emptied(req.Keys), emptied(req.Queries), shard.Range{}
+		p.rows, p.bytes = p.rows[:0], p.bytes[:0]
+		if cap(p.bytes) > keptPartBytes {
+			p.rows, p.bytes = nil, nil
+		}
+		p.ended.Store(false)
+	}
+	f.parts, f.slots = f.parts[:0], f.slots[:0]
+}
+
+// awaitParts returns once every request has ended. It lets the members go that have no cause
+// to wait for the slow ones, and cancels those when the last member has none.
+func (t *turn) awaitParts() {
+	f, period := &t.fetch, fetchLook
+	if len(t.members) > 1 {
+		period = sharedLook
+	}
+	defer f.look.Stop()
+	for waiting := len(t.members); waiting > 0; {
+		f.look.Reset(period)
 		select {
 		case <-f.done:
 			return
 		case <-f.look.C:
 		}
-		f.mu.Lock()
-		someEnded := f.open < len(f.keys)
-		f.mu.Unlock()
-		if someEnded || followed || c.closing() || link.Unread(c.stream.socket) > 0 {
-			break
+		late := clock.Now().Sub(t.arrival) >= fetchLook
+		for i := range t.members {
+			m := &t.members[i]
+			if m.released || t.waitsOn(m, late) {
+				continue
+			}
+			if waiting--; waiting > 0 {
+				t.answerFetched(m)
+				t.release(m)
+				poll.Go(m.idle.goOn)
+			}
 		}
 	}
-	for i := range f.keys {
-		c.server.opts.Fetcher.Cancel(f.keys[i].call, context.Canceled)
+	for _, p := range f.parts {
+		if !p.ended.Load() {
+			t.server.opts.Fetcher.Cancel(p.call, context.Canceled)
+		}
 	}
 	<-f.done
 }
 
-// replyFetched stops at a command with a key that was not served, that is older than an earlier
-// one of its shard, or that is newer than one of the same command and shard. After CS.ORDER ALL, it
-// also stops at one that a write has overtaken, as inOrder does.
-func (c *conn) replyFetched(f *fetch) (commands, keys int) {
-	var newest [64]shard.Position // Shards share these, so they only spare most searches.
-	for _, read := range c.heldReads {
-		for i := keys; i < keys+read.keys; i++ {
-			k, id, from := &f.keys[i], c.gets[i].Shard, keys
-			overtaken := c.order == acrossShards && commands > 0 && k.position < c.server.backend.session.After(id)
-			bound := &newest[int(id)%len(newest)]
-			if *bound = max(*bound, k.position); !k.served || overtaken {
-				return commands, keys
-			} else if k.position < *bound {
-				from = 0
-			}
-			for j := from; j < i; j++ {
-				if at := f.keys[j].position; c.gets[j].Shard == id && (at > k.position || j >= keys && at != k.position) {
-					return commands, keys
-				}
-			}
-		}
-		if read.mget {
-			c.out.Array(read.keys)
-		}
-		for range read.keys {
-			k := &f.keys[keys]
-			switch c.server.backend.session.Observe(c.gets[keys].Shard, k.position); {
-			case k.reply != nil:
-				c.out.Buf = append(c.out.Buf, f.values.Buf[k.start:k.end]...)
-			case k.exists:
-				c.out.Bulk(f.values.Buf[k.start:k.end])
-			default:
-				c.out.Null('$')
-			}
-			keys++
-		}
-		commands++
+// waitsOn reports that a member lacks answers, and should wait for them. Once they are late, it waits only if that holds
+// nothing up, and none of its requests can be slow because of another member's query.
+func (t *turn) waitsOn(m *member, late bool) bool {
+	var someOpen, someEnded, queries bool
+	for _, s := range t.fetch.slots[m.reads[0].first:][:m.keys] {
+		ended := s.ended.Load()
+		someOpen, someEnded, queries = someOpen || !ended, someEnded || ended, queries || s.kind.queries
 	}
-	return commands, keys
+	if !someOpen || !late {
+		return someOpen
+	}
+	followed := !m.whole || m.closing() || link.Unread(m.stream.socket) > 0
+	return !someEnded && !followed && (!queries || len(t.members) == 1)
+}
+
+func (t *turn) answerFetched(m *member) {
+	t.answer(m, t.findFetched)
+	keys := 0
+	for i := range m.reads[:m.answered] {
+		keys += m.reads[i].keys
+	}
+	if keys > 0 {
+		m.held.usual, m.held.known = (len(m.out.Buf)-m.repliesStart)/keys, true
+		t.server.opts.Fetcher.Fetched(keys, t.arrival)
+	}
+}
+
+func (t *turn) findFetched(m *member, r *heldRead) bool {
+	for _, s := range t.fetch.slots[r.first:][:r.keys] {
+		if !s.ended.Load() || !s.served {
+			return false
+		}
+		if t.positions = append(t.positions, s.position); r.page != nil {
+			t.rows = append(t.rows, s.rows...)
+		} else {
+			t.rows = append(t.rows, s.rows[s.row])
+		}
+	}
+	return sizeOf(t.rows) <= m.held.free
 }

@@ -32,7 +32,9 @@ func (f *fakeFetcher) Submit(req *wire.Request, _ route.Plan, to route.Receiver)
 		defer f.Cancel(id, nil)
 		result := f.Do(ctx, &own, route.Plan{})
 		if result.Shard = own.Shard; f.alter != nil && own.Verb == wire.Get {
-			f.alter(ctx, string(own.Keys[0]), &result)
+			for _, key := range own.Keys {
+				f.alter(ctx, string(key), &result)
+			}
 		}
 		to.Receive(&result)
 	}()
@@ -132,7 +134,7 @@ func TestASlowFetchHoldsUpNoOtherCommand(t *testing.T) {
 	c.send("SET b later\r\nSET {a}2 later\r\n")
 	eventually(t, "the write started", func() bool { return f.valueOf("b") == "later" })
 	c.expect("the replies", strings.Join(c.receiveMany(3), " "), "'two' +OK +OK")
-	c.expect("a pipeline", fmt.Sprint(c.pipeline("GET {a}1", "GET {a}2")), "['one' 'later']")
+	c.expect("a pipeline", fmt.Sprint(c.pipeline("GET b", "GET {a}2")), "['later' 'later']")
 }
 
 func TestASlowFetchHoldsUpNoEarlierReply(t *testing.T) {

@@ -59,7 +59,9 @@ func (c *conn) newFlight(t *track, jobs []*job) *flight {
 	for _, j := range jobs {
 		p.rows += j.rows()
 	}
-	p.tasks, t.waiting = slices.Clone(t.waiting[:len(jobs)]), t.waiting[len(jobs):]
+	p.tasks = slices.Clone(t.waiting[:len(jobs)])
+	clear(t.waiting[:len(jobs)])
+	t.waiting = t.waiting[len(jobs):]
 	if c.order == acrossShards {
 		c.placeInOrder(p)
 	}

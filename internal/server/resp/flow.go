@@ -114,6 +114,14 @@ func (c *conn) replyInTurn(reply func(*output)) {
 	}
 }
 
+// deferReplies moves the end of the output, from a place on, behind the commands of a busy flow.
+func (c *conn) deferReplies(from int) {
+	replies := slices.Clone(c.out.Buf[from:])
+	c.out.Buf = c.out.Buf[:from]
+	c.flow.answerBytes += len(replies)
+	c.push(&ticket{reply: func(o *output) { o.Ready(replies) }, unleased: len(replies)})
+}
+
 // push adds the present command to the flow, and returns once there is room for another.
 func (c *conn) push(p *ticket) {
 	f := &c.flow
@@ -297,6 +305,9 @@ func (c *conn) answerFlow() {
 			p.reply(&c.out)
 		} else {
 			p.jobs[0].step.answer(&c.out, &p.jobs[0].result)
+		}
+		for _, j := range p.jobs { // No budget counts its rows from here on, and the client may be slow.
+			j.result = result{}
 		}
 		c.unanswered, f.farewell.replied = c.unanswered-p.fences, f.farewell.seen
 		if c.flushIfFull(); p.leased > 0 || p.borrowed {
@@ -489,9 +500,7 @@ func (c *conn) runInFlow(cmd *handler, a args) bool {
 	case "cs.resume": // It binds the commands behind it.
 		written := len(c.out.Buf)
 		cmd.run(c, a)
-		reply := slices.Clone(c.out.Buf[written:])
-		c.out.Buf = c.out.Buf[:written]
-		c.push(&ticket{reply: func(o *output) { o.Buf = append(o.Buf, reply...) }})
+		c.deferReplies(written)
 	default:
 		return false
 	}

@@ -2,7 +2,6 @@ package resp
 
 import (
 	"context"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/link"
@@ -18,9 +17,6 @@ type noCopy struct{}
 
 var noCopyResponse = wire.Response{Refusal: *wire.Refuse(wire.NoCopy, "a gateway holds no shard; send LOCAL reads to a node")}
 
-func (noCopy) ReadCached([]shard.Key, time.Duration, shard.Instant, *state.Hits, int) {}
-
-func (noCopy) ServedCached([]shard.Key, shard.Instant, *state.Hits)   {}
 func (noCopy) Applied(shard.ID) shard.Position                        { return 0 }
 func (noCopy) AwaitProofs(context.Context, []shard.ID, shard.Instant) {}
 

@@ -120,6 +120,7 @@ func (c *conn) pipelineEnd() (end offset, final bool) {
 	if !l.midway && (!c.login.writing || !c.library.resendsPipelines()) {
 		return 0, true
 	}
+	s.passOn()
 	for quiet := -lastCallLook; ; { // Close may cut one look short.
 		silence, limit := quietTime, lastCallTime
 		if l.midway {

@@ -23,16 +23,22 @@ func TestAClosingServerAnswersTheRestOfAPipelineThatWouldBeSentAgain(t *testing.
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			u := newUnserved(t, Options{})
+			c := u.accept()
 			u.fake.intercept = func(*wire.Request) *wire.Refusal {
 				if !u.server.closing.Swap(true) {
+					interruptRead(u.socket) // As Close does.
+					eventually(t, "it has stopped reading", func() bool {
+						c.flow.mu.Lock()
+						defer c.flow.mu.Unlock()
+						return !c.flow.listening
+					})
 					u.send("INCR a\r\n")
 					eventually(t, "the rest has come", func() bool { return link.Prompt(u.socket) > 0 })
-					interruptRead(u.socket)
 				}
 				return nil
 			}
 			u.send("CLIENT SETINFO LIB-NAME " + name + "\r\nINCR a\r\n")
-			go u.accept().serve()
+			go c.serve()
 			if u.expect("its beginning", u.receiveMany(2)[1], ":1"); answered {
 				u.expect("its end", u.receive(), ":2")
 			}

@@ -2,8 +2,6 @@ package resp
 
 import (
 	"context"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -22,22 +20,15 @@ type sharedRead struct {
 	at       shard.Instant
 	inputEnd offset // Only the commands that began before this had been sent by then.
 	// committed has a position for each shard that had committed by then. It is nil if
-	// no read was left that could use it.
-	committed *[]shard.Position
+	// no read was left that could use it. The members of a turn share it, so it never changes.
+	committed []shard.Position
 	// pinned says that a read of pinnedTo may have taken effect later, so that only
 	// reads of that shard may follow.
 	pinned   bool
 	pinnedTo shard.ID
 }
 
-var positionLists = sync.Pool{New: func() any { return new([]shard.Position) }}
-
-func (s *sharedRead) end() {
-	if s.committed != nil {
-		positionLists.Put(s.committed)
-	}
-	*s = sharedRead{}
-}
+func (s *sharedRead) end() { *s = sharedRead{} }
 
 // open reports that reads of any shards can use the instant.
 func (s *sharedRead) open() bool { return s.committed != nil && !s.pinned }
@@ -54,7 +45,7 @@ func (s *sharedRead) bind(l *lane, v *view) {
 		l.review = markAllRecent
 		return
 	}
-	since := (*s.committed)[l.shard]
+	since := s.committed[l.shard]
 	l.review = func(reads []*job) { l.markRecent(l.ctx, v, reads, since) }
 }
 
@@ -74,22 +65,12 @@ func (s *sharedRead) take(j *job) bool {
 func (c *conn) beginSharedRead(withPositions bool) {
 	s, b := &c.shared, c.server.backend
 	if s.end(); withPositions {
-		s.committed = positionLists.Get().(*[]shard.Position)
-		*s.committed = (*s.committed)[:0]
+		s.committed = make([]shard.Position, b.shards)
 		for id := range shard.ID(b.shards) {
-			*s.committed = append(*s.committed, max(b.session.After(id), b.local.Applied(id)))
+			s.committed[id] = max(b.session.After(id), b.local.Applied(id))
 		}
 	}
 	s.inputEnd, s.at = c.stream.received, clock.Now()
-}
-
-// awaitProofs waits briefly until the copies of the unproved shards are as new as the shared instant, and empties that list.
-func (c *conn) awaitProofs() {
-	b, now := c.server.backend, clock.Now()
-	ids := slices.DeleteFunc(c.unproved, func(id shard.ID) bool { return now < shard.Instant(b.shunned[id].linearizable.Load()) })
-	c.pause()
-	c.await(func() { b.local.AwaitProofs(c.server.ctx, ids, c.shared.at) })
-	c.unproved = ids[:0]
 }
 
 // readShared runs reads side by side, and marks those that may be newer than the instant.

@@ -80,7 +80,7 @@ func (c *conn) readAgain(ctx context.Context, parts []*job) bool {
 		j, before := l.jobs[0], earlier[l.shard]
 		if total.run(l); !isRefused(j) {
 			changed := l.lastChange(ctx, l.view, j, before.result.position)
-			j.recent, before.moved = changed > (*c.shared.committed)[j.shard], before.moved || changed > before.result.position
+			j.recent, before.moved = changed > c.shared.committed[j.shard], before.moved || changed > before.result.position
 		}
 	})
 	if slices.ContainsFunc(parts, isRefused) {

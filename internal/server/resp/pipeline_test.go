@@ -10,7 +10,6 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/wait"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -226,29 +225,4 @@ func BenchmarkBatchOf32Gets(b *testing.B) {
 	for b.Loop() {
 		runBatch()
 	}
-}
-
-func TestDeepPipelinesShareSpareBuffers(t *testing.T) {
-	s, addr := newFake().serve(t, Options{ReadOnly: true})
-	play := func(size int) {
-		c, value := dial(t, addr), strings.Repeat("v", size)
-		c.send(encode("SET", "k", value) + strings.Repeat("GET k\r\n", 3*state.MaxHits))
-		for i, got := range c.receiveMany(1 + 3*state.MaxHits)[1:] {
-			if got != "'"+value+"'" {
-				t.Fatalf("read %d of a value of %d bytes got %.20s", i, size, got)
-			}
-		}
-	}
-	for _, size := range []int{1, 3000, 2 * spareBytes} {
-		play(size)
-	}
-	eventually(t, "every spare came back", func() bool {
-		s.spares.mu.Lock()
-		defer s.spares.mu.Unlock()
-		return s.spares.lent == 0 && len(s.spares.free) > 0
-	})
-	for range maxSpares {
-		s.spares.take()
-	}
-	play(3000)
 }

@@ -157,7 +157,8 @@ func (s *Server) admit(socket net.Conn, from *port) (rejecting bool) {
 		c.order = c.defaultOrder()
 		s.conns[c] = struct{}{}
 		s.serving.Add(1)
-		c.idle.resume, c.ended = c.resume, func() {
+		c.allowParking()
+		c.ended = func() {
 			defer s.serving.Done()
 			s.mu.Lock()
 			defer s.mu.Unlock()

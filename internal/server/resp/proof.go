@@ -2,6 +2,7 @@ package resp
 
 import (
 	"errors"
+	"net"
 	"os"
 	"slices"
 
@@ -135,7 +136,11 @@ func (s *stream) readSocket(p []byte) (int, error) {
 	} else if link.Unread(s.socket) == 0 { // It may wait, and cease to count as backed up meanwhile.
 		p = p[:min(len(p), backedUpBytes)]
 	}
-	n, err := s.socket.Read(p)
+	read := net.Conn.Read
+	if s.impatient {
+		read = link.ReadNow
+	}
+	n, err := read(s.socket, p)
 	if s.run += n; n > 0 && s.run >= backedUpBytes {
 		s.seat.backUp()
 	}

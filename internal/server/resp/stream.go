@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/poll"
 )
 
 const (
@@ -38,7 +40,10 @@ type stream struct {
 	replies       spool         // Written during a loan.
 	backlog       spool         // The rescuer's, while there is one.
 	serverBacklog *atomic.Int64 // Bytes in all backlogs.
-	toldOfStalls  bool          // The socket calls watchWrite, and only for a write that waits.
+	toldOfStalls  bool          // The socket calls noteStall, and only for a write that waits.
+	impatient     bool          // A read returns nothing where it would wait.
+	// beforeWait, if set, is run by another goroutine once this one has to wait for the client. It is then cleared.
+	beforeWait func()
 
 	// These are for proof.go.
 	seat  *seat
@@ -141,6 +146,19 @@ func (s *stream) send(replies []byte) error {
 		_ = s.socket.SetDeadline(time.Time{})
 	}
 	return err
+}
+
+// noteStall is called by a write that is about to wait.
+func (s *stream) noteStall() {
+	s.passOn()
+	s.watchWrite()
+}
+
+func (s *stream) passOn() {
+	if next := s.beforeWait; next != nil {
+		s.beforeWait = nil
+		poll.Go(next)
+	}
 }
 
 // watchWrite schedules rescue. The timer is left to run out, which costs less than one for each write.

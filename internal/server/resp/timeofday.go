@@ -23,11 +23,10 @@ var errTimeUnknown = wire.Refuse(wire.Unavailable, "the time of day rests on one
 
 // timeIn returns the time from which to count what is left of a life in a shard.
 func (s *Server) timeIn(id shard.ID) (shard.WallTime, *wire.Refusal) {
-	b := s.backend
-	own := b.now()
-	if !s.doubtsTime() && own.Latest-own.Earliest <= shard.WallTime(walltime.Tolerance.Milliseconds()) {
-		return own.Latest, nil
+	if own, known := s.ownTime(); known {
+		return own, nil
 	}
+	b := s.backend
 	t := &b.borrowed
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -47,6 +46,12 @@ func (s *Server) timeIn(id shard.ID) (shard.WallTime, *wire.Refusal) {
 	default:
 		return b.now().Earliest, nil // Keys live by the longer count.
 	}
+}
+
+// ownTime returns the server's time of day, and whether that is good enough to count from.
+func (s *Server) ownTime() (_ shard.WallTime, known bool) {
+	own := s.backend.now()
+	return own.Latest, !s.doubtsTime() && own.Latest-own.Earliest <= shard.WallTime(walltime.Tolerance.Milliseconds())
 }
 
 func (s *Server) doubtsTime() bool { return s.opts.DoubtsTime != nil && s.opts.DoubtsTime() }

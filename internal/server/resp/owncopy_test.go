@@ -11,24 +11,44 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// cachingCopy has every key in its cache but those that end in "cold". It makes a call after each batch.
-type cachingCopy struct {
+// fakeCache has every key but those that end in "cold". It makes a call after each row that it has given.
+type fakeCache struct {
 	*fakeCluster
 	after func()
+	stale func(shard.ID) bool // May be nil.
 }
 
-func (c cachingCopy) ReadCached(keys []shard.Key, _ time.Duration, _ shard.Instant, hits *state.Hits, _ int) {
+func (c fakeCache) open() Cache { return c }
+
+func (c fakeCache) Find(p *state.Probe) bool {
 	c.locked(func() {
-		for i, key := range keys {
-			cold := strings.HasSuffix(string(key.Key), "cold")
-			hits.Of[i] = state.Hit{Found: !cold, Position: shard.Position(len(c.logs[key.Shard])), Row: c.rows[string(key.Key)]}
-		}
+		key := p.Key
+		p.Row, p.Position = c.rows[string(key)], shard.Position(len(c.logs[p.Shard]))
+		p.Key = key
 	})
-	c.after()
+	return !strings.HasSuffix(string(p.Key), "cold")
 }
+
+func (c fakeCache) Keep(*state.Probe) bool {
+	c.after()
+	return true
+}
+
+func (c fakeCache) Fresh(id shard.ID) bool               { return c.stale == nil || !c.stale(id) }
+func (fakeCache) Unexpired(deadline shard.WallTime) bool { return deadline > clock.Wall() }
+
+func (fakeCache) Begin(shard.Instant)               {}
+func (fakeCache) Ask()                              {}
+func (fakeCache) Warm([]state.Probe)                {}
+func (fakeCache) FindAnswer(_, _ *state.Probe) bool { return false }
+func (fakeCache) AskAhead([]state.Probe)            {}
+func (fakeCache) Judge(time.Duration, wire.Sent)    {}
+func (fakeCache) Retract(int)                       {}
+func (fakeCache) End()                              {}
 
 // All keys change after the cache has been read, and before the cold one is.
 func TestACachedRowIsNotShownBehindANewerOne(t *testing.T) {
@@ -36,11 +56,11 @@ func TestACachedRowIsNotShownBehindANewerOne(t *testing.T) {
 		for _, script := range []string{
 			"GET {a}1 => 'old'\nGET {a}cold => 'new'\nGET {a}1 => 'new'",
 			"MGET {a}1 {a}cold => ['new' 'new']",
-			"MGET {a}cold {a}1 => ['new' 'new']",
+			"MGET {a}1 {a}cold {a}1 => ['new' 'new' 'new']",
 		} {
 			f := newFake()
 			f.run("{a}1=old {a}cold=old")
-			_, addr := f.serve(t, Options{Local: cachingCopy{f, sync.OnceFunc(func() { f.run("{a}1=new {a}cold=new") })}})
+			_, addr := f.serve(t, Options{NewCache: fakeCache{fakeCluster: f, after: sync.OnceFunc(func() { f.run("{a}1=new {a}cold=new") })}.open})
 			dial(t, addr).playAtOnce(mode + " => +OK\n" + script)
 		}
 	}
@@ -49,12 +69,12 @@ func TestACachedRowIsNotShownBehindANewerOne(t *testing.T) {
 func TestCachedRowsGoToTheirOwnKeys(t *testing.T) {
 	f := newFake()
 	var keys, values, gets []string
-	for i := range 3*state.MaxHits + 5 {
+	for i := range 3*state.WarmProbes + 5 {
 		key := fmt.Sprint("k", i, []string{"", "", "cold"}[i%3])
 		f.run(fmt.Sprint(key, "=", i))
 		keys, values, gets = append(keys, key), append(values, fmt.Sprintf("'%d'", i)), append(gets, fmt.Sprintf("GET %s => '%d'", key, i))
 	}
-	_, addr := f.serve(t, Options{Local: cachingCopy{f, func() {}}})
+	_, addr := f.serve(t, Options{NewCache: fakeCache{fakeCluster: f, after: func() {}}.open})
 	for _, mode := range []string{"READONLY", "READWRITE"} {
 		dial(t, addr).playAtOnce(fmt.Sprintf("%s => +OK\nGET none => $-1\nMGET %s => %s\n%s", mode, strings.Join(keys, " "), values, strings.Join(gets, "\n")))
 	}

@@ -1,0 +1,122 @@
+package resp
+
+import (
+	"github.com/cascade-kv/cascade/internal/net/poll"
+)
+
+// This file is the loop of each processor. It reads the idle connections that have new input, gives their reads to one
+// turn, and sends the replies. It never waits for a client or a disk. A connection with anything else to do goes on
+// by itself, on a goroutine of its own, from where the loop has left its batch.
+
+// maxTurnMembers bounds how long the first connection of a turn waits for the last.
+const maxTurnMembers = 64
+
+// serveReady takes connections that were parked.
+func (s *Server) serveReady(ready []*conn) {
+	// A quick read must not wait for a round, which may take a trip to another region.
+	usual, other := s.takeTurn(false), (*turn)(nil)
+	var alone func() // The last connection that goes on by itself.
+	for _, c := range ready {
+		next := c.takeInput()
+		if next == nil && !usual.hold(c) {
+			if other == nil && len(usual.members) > 0 && !s.opts.Gateway {
+				other = s.takeTurn(false)
+			}
+			if other == nil || !other.hold(c) {
+				next = c.idle.goOn
+			}
+		}
+		if next != nil && alone != nil {
+			poll.Go(alone)
+		}
+		if next != nil {
+			alone = next
+		}
+	}
+	if other != nil {
+		if len(other.members) > 0 {
+			poll.Go(other.serve)
+		} else {
+			other.end()
+		}
+	}
+	switch {
+	case len(usual.members) == 0:
+		usual.end()
+		alone()
+	case alone != nil:
+		poll.Go(alone)
+		fallthrough
+	default:
+		usual.serve()
+	}
+}
+
+// takeInput begins a batch with what a parked connection has been sent. If that cannot be done without a wait, it returns what to call instead.
+func (c *conn) takeInput() (instead func()) {
+	c.wake()
+	s := &c.stream
+	if c.subscriber != nil || s.received == 0 || !s.toldOfStalls || c.troubles.unsealed || c.closing() {
+		return c.idle.serveOn
+	}
+	s.impatient = true
+	_ = c.receive() // A later read meets the same error.
+	s.impatient = false
+	if len(s.unread()) == 0 {
+		return c.idle.serveOn
+	}
+	c.beginBatch()
+	return nil
+}
+
+// serve runs a turn of parked connections, and ends it.
+func (t *turn) serve() {
+	t.stampAll()
+	t.run()
+	for i := range t.members {
+		if m := &t.members[i]; !m.released {
+			t.release(m)
+			m.released = !m.whole || m.answered < m.n || m.closing()
+			if m.released {
+				poll.Go(m.idle.goOn)
+			}
+		}
+	}
+	t.sendReplies()
+}
+
+// release gives a member back its connection.
+func (t *turn) release(m *member) {
+	m.takeAnswered()
+	if m.released = true; t.linearizable && m.answered < m.n {
+		m.stamp()
+	}
+}
+
+// sendReplies ends the batches of the members that have all their replies, and then the turn. If one of them
+// has to wait for its client, this goroutine stays with that one, and another takes the rest.
+func (t *turn) sendReplies() {
+	for t.unsent < len(t.members) {
+		m := &t.members[t.unsent]
+		if t.unsent++; m.released {
+			continue
+		}
+		c := m.conn
+		c.stream.beforeWait = t.passOn
+		c.batchCommands++ // As for the look that finds no further command.
+		c.endCommands()
+		more := c.finishBatch()
+		passedOn := c.stream.beforeWait == nil
+		c.stream.beforeWait = nil
+		switch {
+		case passedOn:
+			c.serveBatches(more)
+			return
+		case !more:
+			poll.Go(c.end)
+		case !c.park():
+			poll.Go(c.idle.serveOn)
+		}
+	}
+	t.end()
+}

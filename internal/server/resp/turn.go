@@ -1,0 +1,316 @@
+package resp
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/admit"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+)
+
+// A turn answers the reads at the start of some connections' input together. They share a ping (R6) or a round of
+// proofs, their rows are looked up side by side, and a gateway asks for each shard's keys in one request.
+//
+//   - held.go takes the reads from the input.
+//   - owncopy.go finds their rows on a node, and fetch.go on a gateway.
+//   - This file puts the rows in order, and words the replies.
+//   - ready.go makes a turn of the idle connections that have new input. A connection that is in the middle of
+//     a batch takes a turn by itself, on its own goroutine.
+//
+// A turn only succeeds, and allocates nothing. A read that it cannot answer stays in the input,
+// and is then dispatched as any other command is. See journal/one-way-to-serve.md.
+
+// keptTurnBytes is the largest buffer that a turn keeps for its next use.
+const keptTurnBytes = 64 << 10
+
+// turn is for one goroutine at a time.
+type turn struct {
+	server  *Server
+	members []member
+	reads   []heldRead
+	keys    []shard.Key
+	queries []byte        // The bytes of the reads' queries.
+	pages   []shard.Range // Those of the reads of pages.
+
+	linearizable bool // Otherwise its reads are quick.
+	// alone says that it runs on the goroutine of its only member. It may then wait for the disk.
+	alone   bool
+	arrival shard.Instant
+	place   admit.Turn
+	unsent  int // The first member that sendReplies has not come to.
+
+	// These are what was found for the read in hand.
+	rows      []shard.Row
+	positions []shard.Position // One for each key.
+	values    []byte
+	result    result
+
+	seen     []seenShard // By shard.
+	numbered uint64      // Counts members and reads, from one use of the turn to the next.
+
+	names   nameCache
+	ownCopy ownCopy
+	fetch   fetch
+
+	passOn func() // Has another goroutine go on with sendReplies.
+}
+
+// member is one connection of a turn.
+type member struct {
+	*conn
+	reads    []heldRead // Set once the turn has all its members.
+	first, n int        // The same, as places in the turn's.
+	keys     int
+	whole    bool // Its reads are all of its input.
+
+	number       uint64
+	answered     int  // Its first reads, whose replies have been written.
+	repliesStart int  // In its output.
+	failed       bool // Another turn would not answer its next read either.
+	released     bool // The turn has let it go.
+}
+
+// seenShard is what a turn knows of a shard.
+type seenShard struct {
+	// position is the last that it has shown, to the member and for the read with these numbers.
+	position     shard.Position
+	member, read uint64
+	// freshAt is the least age at which its copy was found fresh, in the turn whose first member had the number freshIn.
+	freshAt time.Duration
+	freshIn uint64
+}
+
+func (s *Server) takeTurn(alone bool) *turn {
+	t, ok := s.spareTurns.Get().(*turn)
+	if !ok {
+		t = &turn{server: s, place: s.line.Turn(), seen: make([]seenShard, s.opts.Shards)}
+		t.passOn = t.sendReplies
+		if s.opts.NewCache != nil {
+			t.ownCopy.cache = s.opts.NewCache()
+		}
+	}
+	t.alone = alone
+	return t
+}
+
+// end lets go of the members' input, and keeps the turn for another use.
+func (t *turn) end() {
+	t.members, t.reads, t.keys, t.pages = emptied(t.members), emptied(t.reads), emptied(t.keys), emptied(t.pages)
+	t.queries, t.values = reusable(t.queries), reusable(t.values)
+	t.rows, t.result, t.unsent = emptied(t.rows), result{}, 0
+	t.server.spareTurns.Put(t)
+}
+
+func emptied[T any](s []T) []T {
+	clear(s)
+	return s[:0]
+}
+
+func reusable(buf []byte) []byte {
+	if cap(buf) > keptTurnBytes {
+		return nil
+	}
+	return buf[:0]
+}
+
+// run writes the replies that it can, and moves each member's input past their commands.
+func (t *turn) run() {
+	for i := range t.members {
+		m := &t.members[i]
+		t.numbered++
+		m.reads, m.number, m.repliesStart = t.reads[m.first:][:m.n], t.numbered, len(m.out.Buf)
+	}
+	switch {
+	case t.linearizable:
+		t.readAtOneInstant()
+	case t.server.opts.Gateway:
+		t.fetchAll()
+	default:
+		t.readQuickly()
+	}
+}
+
+// wait makes a call that waits for another node. A lone member's earlier replies can leave meanwhile.
+func (t *turn) wait(call func()) {
+	t.place.End()
+	if !t.alone {
+		call()
+		return
+	}
+	c := t.members[0].conn
+	c.pause()
+	c.await(call)
+}
+
+// answer writes the replies to a member's first reads. find puts a read's rows and their positions in the turn, or reports false.
+func (t *turn) answer(m *member, find func(*member, *heldRead) bool) {
+	spill := m.out.Spill
+	m.out.Spill = nil // No reply may leave before it has been judged.
+	for i := range m.reads {
+		r := &m.reads[i]
+		t.rows, t.positions, t.values = t.rows[:0], t.positions[:0], t.values[:0]
+		if !find(m, r) || !t.inOrder(m, r) {
+			m.failed = t.alone || t.server.opts.Gateway // Otherwise the read may only have needed the disk.
+			break
+		}
+		if t.linearizable && !t.takeAtInstant(m, r) || !t.word(m, r) {
+			break
+		}
+		r.replyEnd, m.answered = len(m.out.Buf), i+1
+		if r.replyEnd >= m.held.free {
+			break
+		}
+	}
+	m.out.Spill = spill
+}
+
+func (t *turn) keysOf(r *heldRead) []shard.Key { return t.keys[r.first:][:r.keys] }
+
+// inOrder reports that what was found may be shown next, and then puts it in the session (R3). A command reads each
+// shard at one position, and a connection never goes back. A row must also be as new as the session now is,
+// or a write could have overtaken it. A gateway's requests have named the session, which is enough within a shard.
+func (t *turn) inOrder(m *member, r *heldRead) bool {
+	b := t.server.backend
+	heedsSession := !b.gateway || m.order == acrossShards && m.answered > 0
+	t.numbered++
+	for i, key := range t.keysOf(r) {
+		position, seen := t.positions[i], &t.seen[key.Shard]
+		if seen.read == t.numbered {
+			if position != seen.position {
+				return false
+			}
+			continue
+		}
+		least := r.after
+		if seen.member == m.number {
+			least = max(least, seen.position)
+		}
+		if heedsSession {
+			least, _ = b.raised(key.Shard, least, 0, &m.view)
+		}
+		if position < least {
+			return false
+		}
+		seen.position, seen.member, seen.read = position, m.number, t.numbered
+		b.session.Observe(key.Shard, position)
+	}
+	return true
+}
+
+// takeAtInstant reports that a linearizable read can be the next to use its connection's sharedRead.
+func (t *turn) takeAtInstant(m *member, r *heldRead) bool {
+	keys, s := t.keysOf(r), &m.shared
+	id := keys[0].Shard
+	spread := slices.ContainsFunc(keys, func(k shard.Key) bool { return k.Shard != id })
+	if !spread && m.order == withinShards {
+		return true
+	}
+	if !s.admits(id) || spread && s.pinned {
+		return false
+	}
+	recent := s.committed == nil || r.page != nil && t.positions[0] > s.committed[id] // A page has no one version.
+	for i := 0; !recent && r.page == nil && i < len(keys); i++ {
+		row, since := &t.rows[i], s.committed[keys[i].Shard]
+		if !t.alone && !row.Exists() && t.positions[i] > since { // Only the log can date it.
+			return false
+		}
+		recent = t.server.backend.mayBeRecent(t.server.ctx, &m.view, keys[i], row, t.positions[i], since)
+	}
+	if recent && spread {
+		m.failed = true
+		return false
+	}
+	if recent {
+		s.pinned, s.pinnedTo = true, id
+	}
+	return true
+}
+
+// word writes the reply to the read in hand, or reports false.
+func (t *turn) word(m *member, r *heldRead) bool {
+	switch keys := t.keysOf(r); {
+	case r.planned != nil:
+		found := command.Found{Rows: t.rows}
+		if r.timed && t.rows[0].ExpiresAt != 0 {
+			var known bool
+			if found.Now, known = t.server.ownTime(); !known {
+				m.failed = true
+				return false
+			}
+		}
+		r.planned(&m.out.Writer, found)
+	case r.byKey:
+		m.out.Array(len(keys))
+		for i := range keys {
+			t.result = result{shard: keys[i].Shard, position: t.positions[i], rows: t.rows[i:][:1]}
+			r.reply(&m.out, &t.result)
+		}
+	default:
+		t.result.shard, t.result.position, t.result.rows = keys[0].Shard, t.positions[0], t.rows
+		r.reply(&m.out, &t.result)
+	}
+	return true
+}
+
+// retract takes back a member's replies from one on.
+func (m *member) retract(from int) {
+	end := m.repliesStart
+	if from > 0 {
+		end = m.reads[from-1].replyEnd
+	}
+	m.out.Buf, m.answered, m.failed = m.out.Buf[:end], from, true
+}
+
+// takeAnswered moves the member's input past the commands that have their replies. A token that
+// was withdrawn while the turn waited gets none.
+func (m *member) takeAnswered() {
+	if !m.loginHolds() {
+		m.retract(0)
+	}
+	if m.answered > 0 {
+		used := m.reads[m.answered-1].end - m.stream.start
+		m.stream.start += used
+		m.batchCommands += m.answered
+		m.workedBytes += used
+		m.parser.scanned = 0 // The first of them may have come in pieces.
+	}
+	if m.failed {
+		m.unheld, m.holdKeys = m.stream.cursor(), max(leastHeldKeys, m.answered)
+	} else {
+		m.holdKeys = min(holdGrowth*m.holdKeys, maxHeldKeys)
+	}
+}
+
+// answerHeld takes a turn for the reads at the start of the input, and reports whether it has answered any.
+func (c *conn) answerHeld() bool {
+	t := c.server.takeTurn(true)
+	defer t.end()
+	if !t.hold(c) {
+		return false
+	}
+	m := &t.members[0]
+	t.arrival, c.out.marksOutages = c.view.arrival, false
+	t.run()
+	m.takeAnswered()
+	if t.linearizable {
+		c.stamp()
+	} else if m.answered > 0 {
+		c.shared.end()
+	}
+	if c.flow.busy() && m.answered > 0 {
+		c.commandBytes = 0 // The flow keeps no words of theirs.
+		c.deferReplies(m.repliesStart)
+	}
+	c.endCommand()
+	return m.answered > 0
+}
+
+// stampAll gives the members one arrival, which is after each has taken its age.
+func (t *turn) stampAll() {
+	t.arrival = clock.Now()
+	for i := range t.members {
+		t.members[i].view.arrival = t.arrival
+	}
+}
