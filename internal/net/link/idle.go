@@ -89,10 +89,10 @@ func (r *records) readNow(opened net.Conn, p []byte) (int, error) {
 	return n, err
 }
 
-// Unpark is poll.Socket.Unpark for any connection.
-func Unpark(nc net.Conn) {
+// Forget is poll.Socket.Forget for any connection.
+func Forget(nc net.Conn) {
 	if polled, ok := bare(nc).(*poll.Socket); ok {
-		polled.Unpark()
+		polled.Forget()
 	}
 }
 

@@ -75,11 +75,11 @@ func (s *Socket) LeftInput() {
 	s.in.ready, s.in.readySince = true, s.in.triedSince
 }
 
-// Unpark has a worker call resume now, if the Socket is parked.
-func (s *Socket) Unpark() {
+// Forget takes back a Notify, so that the reader may use the Socket again. Its call may be under way already.
+func (s *Socket) Forget() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.unpark()
+	s.resume = nil
 }
 
 // unpark needs mu.

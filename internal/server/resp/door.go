@@ -8,12 +8,12 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/link"
 )
 
-// A client can connect, write and hang up before the server has accepted it. So a write lets the
+// A client can connect, write and hang up before the gateway has accepted it. So a write lets the
 // connections that are waiting get their seats first. If that takes too long, or the port is crowded, it passes them, and
 // those that have hung up by the time they get theirs may not write. TLS needs none of this,
 // since no command comes before the handshake.
 
-// door is a server's listener. Its counts change under the lock of the leavers.
+// door is a gateway's listener. Its counts change under the lock of the leavers.
 type door struct {
 	net.Listener
 	of    *leavers

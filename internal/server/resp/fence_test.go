@@ -135,7 +135,7 @@ func TestAFullDiskTakesWhatWasMergedWithAPut(t *testing.T) {
 
 	s, addr := f.serve(t, Options{})
 	s.backend.writers.Add(poolAbove)
-	others := s.backend.pools[shardOfA].join(&lane{}, []*job{{step: step{ops: put([]byte("a"), nil)}}})
+	others := s.backend.pools[shardOfA].join(&lane{}, []*job{{step: step{ops: put([]byte("a"), nil)}}}, nil)
 	defer s.backend.sendPooled(t.Context(), shardOfA, others.pooledWrite)
 	c = dial(t, addr)
 	_ = c.SetDeadline(time.Now().Add(20 * time.Second))

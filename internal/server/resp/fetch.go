@@ -237,13 +237,8 @@ func (t *turn) waitsOn(m *member, late bool) bool {
 
 func (t *turn) answerFetched(m *member) {
 	t.answer(m, t.findFetched)
-	keys := 0
-	for i := range m.reads[:m.answered] {
-		keys += m.reads[i].keys
-	}
-	if keys > 0 {
-		m.held.usual, m.held.known = (len(m.out.Buf)-m.repliesStart)/keys, true
-		t.server.opts.Fetcher.Fetched(keys, t.arrival)
+	if m.answeredKeys > 0 {
+		t.server.opts.Fetcher.Fetched(m.answeredKeys, t.arrival)
 	}
 }
 

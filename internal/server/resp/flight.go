@@ -17,11 +17,13 @@ type flight struct {
 	held   holdings
 	client presence
 
+	conn   *conn // Only for land.
 	track  *track
 	tasks  []task
 	rows   int
 	writes bool
 	began  shard.Instant
+	share  share // See startPooled.
 	fence  fence // The lane's, when it began.
 }
 
@@ -53,7 +55,7 @@ func (c *conn) nextRequest(t *track, most int) (jobs []*job) {
 func (c *conn) newFlight(t *track, jobs []*job) *flight {
 	f := &c.flow
 	c.stamp()
-	p := &flight{lane: *c.lane(t.shard), view: c.view, login: c.login, track: t, began: c.view.arrival}
+	p := &flight{lane: *c.lane(t.shard), view: c.view, login: c.login, conn: c, track: t, began: c.view.arrival}
 	l, late := &p.lane, jobs[0].at < t.setback.end
 	l.jobs, l.beside = jobs, len(f.tracks) > 1
 	for _, j := range jobs {
@@ -75,7 +77,10 @@ func (c *conn) newFlight(t *track, jobs []*job) *flight {
 		l.exhaustedAt, l.readOutage, p.client.lateEnd = t.setback.exhaustedAt, t.setback.readOutage, max(t.setback.end, p.client.lateEnd)
 	}
 	if p.writes = slices.ContainsFunc(jobs, (*job).writes); p.writes {
-		l.seat, l.urgent = c.seat, c.order == acrossShards && len(c.stream.unread())+c.stream.backlog.size() > 0
+		l.urgent = c.order == acrossShards && len(c.stream.unread())+c.stream.backlog.size() > 0
+	}
+	if p.writes && c.seat != nil {
+		l.seat = c.seat
 		for _, j := range l.jobs {
 			l.claim.tags = appendTags(l.claim.tags, j)
 		}
@@ -99,20 +104,22 @@ func (p *flight) run() {
 	p.lane.releaseTags()
 }
 
-// fly runs on a goroutine of its own, and tells the connection when it has ended.
-func (c *conn) fly(p *flight) {
+// fly runs on a goroutine of its own.
+func (p *flight) fly() {
 	p.run()
-	f := &c.flow
+	p.land()
+}
+
+// land tells the connection that the flight has ended.
+func (p *flight) land() {
+	f := &p.conn.flow
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.finished = append(f.finished, p); f.listening {
 		f.listening = false
 		interruptRead(p.client.socket)
 	}
-	select {
-	case f.news <- struct{}{}:
-	default:
-	}
+	f.wake()
 }
 
 // finish takes in a flight that has ended.

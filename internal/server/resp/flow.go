@@ -6,8 +6,10 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
@@ -28,9 +30,9 @@ const (
 	// freeJobs is how many a connection may have however crowded the server is.
 	freeJobs = 8
 
-	// settleGrace is how long a connection that waits for its flow leaves its socket alone. An ordered
-	// pipeline waits after every few commands, and would otherwise pay two system calls for each wait.
-	settleGrace = 20 * time.Millisecond
+	// settleGrace is how long a connection that waits for its flow keeps its replies, and how long one such wait
+	// reads no input. An ordered pipeline waits after every few commands, and would otherwise pay two system calls each time.
+	settleGrace = unreadTime
 
 	// A shard's writes that miss a request wait for its commit. So where that takes long, or more input is
 	// at hand, writes start once the client has been quiet for a fiftieth of a commit, or after a tenth of one.
@@ -60,6 +62,8 @@ type flow struct {
 	finished  []*flight
 	listening bool          // The connection waits for input, and must be interrupted for news.
 	news      chan struct{} // Tells one that does not.
+	inputCame atomic.Bool   // Since awaitInput began.
+	noteInput func()        // Sets that.
 }
 
 // ticket is one command of a flow.
@@ -127,6 +131,10 @@ func (c *conn) push(p *ticket) {
 	f := &c.flow
 	if f.tracks == nil {
 		f.tracks, f.news = map[shard.ID]*track{}, make(chan struct{}, 1)
+		f.noteInput = func() {
+			f.inputCame.Store(true)
+			f.wake()
+		}
 	}
 	if !f.busy() {
 		f.quiet = 0
@@ -145,7 +153,7 @@ func (c *conn) push(p *ticket) {
 	f.queue, f.commandBytes = append(f.queue, p), f.commandBytes+p.commandBytes
 	if !c.flowHasRoom(1) {
 		const hysteresis = 2 // Otherwise each request would carry one command.
-		c.runFlowUntil(func() bool { return c.flowHasRoom(hysteresis) }, 0)
+		c.runFlowUntil(func() bool { return c.flowHasRoom(hysteresis) })
 	}
 }
 
@@ -185,16 +193,17 @@ func (c *conn) flowHasRoom(parts int) bool {
 // settle finishes the flow's commands, and writes their replies.
 func (c *conn) settle() {
 	if c.flow.busy() {
-		c.runFlowUntil(func() bool { return false }, c.sentAt.Add(settleGrace))
+		c.runFlowUntil(func() bool { return false })
 		c.stamp()
 	}
 }
 
 // runFlowUntil starts no further command, and returns once the flow is empty or enough is true.
-// From graceEnd on, it sends the replies that are finished, and reads ahead for a hang-up.
-func (c *conn) runFlowUntil(enough func() bool, graceEnd shard.Instant) {
+// Once settleGrace is over, it sends the replies that are finished, and reads ahead for a hang-up.
+func (c *conn) runFlowUntil(enough func() bool) {
 	f, s, more := &c.flow, &c.stream, true
 	chunk := sync.OnceValue(func() []byte { return make([]byte, spoolChunkBytes) })
+	readFrom := clock.Now().Add(settleGrace)
 	f.ranOut = false
 	for {
 		c.advance(false)
@@ -203,10 +212,13 @@ func (c *conn) runFlowUntil(enough func() bool, graceEnd shard.Instant) {
 			return
 		}
 		c.pause()
-		if f.awaitNews(graceEnd) {
+		if len(c.out.Buf) > 0 && f.awaitNews(min(c.sentAt.Add(settleGrace), readFrom)) {
 			continue
 		}
 		c.sendReplies()
+		if f.awaitNews(readFrom) {
+			continue
+		}
 		if more && !c.done && !f.farewell.seen && s.backlog.size() < afterGap.bytes && s.hasBacklogRoom() {
 			_, more = c.listen(0, func() error { return s.readAhead(chunk()) })
 		} else {
@@ -215,8 +227,19 @@ func (c *conn) runFlowUntil(enough func() bool, graceEnd shard.Instant) {
 	}
 }
 
-// awaitNews reports that a flight may have ended before a time.
+func (f *flow) wake() {
+	select {
+	case f.news <- struct{}{}:
+	default:
+	}
+}
+
+// awaitNews reports that a flight may have ended, or input have come, before a time. Zero sets no limit.
 func (f *flow) awaitNews(until shard.Instant) bool {
+	if until == 0 {
+		<-f.news
+		return true
+	}
 	left := until.Sub(clock.Now())
 	if left <= 0 {
 		return false
@@ -367,7 +390,7 @@ func (c *conn) startFlights(gather bool) (startAt shard.Instant) {
 		default:
 			jobs := c.nextRequest(t, len(t.waiting))
 			if !slices.ContainsFunc(jobs, (*job).writes) {
-				go c.fly(c.newFlight(t, jobs))
+				go c.newFlight(t, jobs).fly()
 				continue
 			}
 			if len(writes) == 0 {
@@ -390,8 +413,11 @@ func (c *conn) waitsForFlights(j *job) bool {
 }
 
 func (c *conn) startWrites(flights []*flight, insist bool) {
-	for _, p := range c.claimWrites(flights, insist) {
-		go c.fly(p)
+	flights = c.claimWrites(flights, insist)
+	for _, p := range flights {
+		if !p.startPooled(len(flights) > 1) {
+			go p.fly()
+		}
 	}
 }
 
@@ -445,6 +471,11 @@ func (c *conn) lendToFirst() bool {
 // whether input has arrived, and whether more may.
 func (c *conn) listen(until shard.Instant, receive func() error) (arrived, more bool) {
 	f, socket, began := &c.flow, c.stream.socket, clock.Now()
+	if !c.closing() && !c.awaitInput(until) {
+		c.presence.readAt = clock.Now()
+		f.quiet += c.presence.readAt.Sub(began)
+		return false, true
+	}
 	if until != 0 {
 		_ = socket.SetReadDeadline(time.Now().Add(until.Sub(began)))
 	}
@@ -469,6 +500,21 @@ func (c *conn) listen(until shard.Instant, receive func() error) (arrived, more 
 	}
 	c.judgeHangUp(err)
 	return false, false
+}
+
+// awaitInput is the wait of listen without a read, which spares a system call and an interruption for each
+// flight. It reports whether a read should follow. That is so at once for a socket that package poll does not watch.
+func (c *conn) awaitInput(until shard.Instant) bool {
+	f, s := &c.flow, &c.stream
+	f.inputCame.Store(false)
+	if len(s.next)+s.backlog.size() > 0 || !link.Notify(s.socket, f.noteInput) {
+		return true
+	}
+	c.pause()
+	f.awaitNews(until)
+	came := f.inputCame.Load()
+	link.Forget(s.socket)
+	return came
 }
 
 // setListening reports that no flight has ended unnoticed.

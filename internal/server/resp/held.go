@@ -17,6 +17,8 @@ const (
 	// A connection gives a turn up to maxHeldKeys. After a read that failed it gives fewer, since those behind
 	// that one were parsed in vain. The number then grows again by holdGrowth with each turn.
 	maxHeldKeys, leastHeldKeys, holdGrowth = 256, 4, 4
+	// heldKeyBytes is about what a turn needs for each key.
+	heldKeyBytes = 128
 	// maxHeldBytes is the longest command that is held.
 	maxHeldBytes = 16 << 10
 )
@@ -95,15 +97,12 @@ func (t *turn) hold(c *conn) bool {
 	return m.n > 0
 }
 
-// keysToHold leaves a gateway room for their values, and to spare. Only an answer tells how large those are.
+// keysToHold leaves room for their values, and to spare. Only an answer tells how large those are.
 func (c *conn) keysToHold() int {
-	switch {
-	case !c.server.opts.Gateway:
-		return c.holdKeys
-	case !c.held.known:
+	if c.server.opts.Gateway && !c.held.known {
 		return 1
 	}
-	return min(c.holdKeys, max(1, c.held.free/(2*c.held.usual+1)))
+	return min(c.holdKeys, max(1, c.held.free/(heldKeyBytes+c.held.usual+c.held.usual/2)))
 }
 
 // holdOne adds a command that ends at a place in the read buffer, and returns the number of its keys, or else zero.

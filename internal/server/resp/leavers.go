@@ -16,13 +16,14 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// A server keeps one rule, so that a write which was given up does not land over a later one:
+// A gateway keeps one rule, so that a write which was given up does not land over a later one:
 //
 //	Before a write starts, it asks the kernel which connections have hung up. Their writes to its tags,
 //	read or unread, then end before it or never start.
 //
 // The rule does not ask what a hang-up means, nor need the connection's goroutine to have noticed it.
 // A client may have closed only its sending half, so a later write gives it some time before it overtakes.
+// A node does without the rule, whose cost grows with the square of a crowd of long pipelines.
 // Safety rests on none of these times. See journal/gateway-hang-ups.md.
 
 // maxOvertaken tags are remembered. Beyond that, the leavers are overtaken in every tag.
@@ -54,7 +55,7 @@ func appendTags(tags []tagHash, j *job) []tagHash {
 // rank numbers the hang-ups from 1. A write waits only for lower ranks than its own connection's, so no wait is circular.
 type rank uint64
 
-// leavers are the connections that have hung up, and may still write.
+// leavers are a gateway's connections that have hung up, and may still write.
 type leavers struct {
 	mu      sync.Mutex
 	hangUps *link.Watcher
@@ -74,7 +75,7 @@ type leavers struct {
 	passedTags int // Over all seats.
 }
 
-// seat is what other connections' writes know of a connection.
+// seat is what other connections' writes know of a connection. A node's connections have the nil seat.
 type seat struct {
 	of     *leavers
 	id     link.WatchID
@@ -142,7 +143,7 @@ func (v *leavers) enlist(id link.WatchID) {
 
 // hangUp is for a hang-up that the connection has seen itself. The kernel does not report those of TLS.
 func (s *seat) hangUp() {
-	if s.left.Load() {
+	if s == nil || s.left.Load() {
 		return
 	}
 	v := s.of
@@ -154,6 +155,9 @@ func (s *seat) hangUp() {
 
 // update changes what waiting writes see, and forgets a leaver that can write no more.
 func (s *seat) update(change func()) {
+	if s == nil {
+		return
+	}
 	s.mu.Lock()
 	if change(); s.changed != nil {
 		close(s.changed)
@@ -199,7 +203,7 @@ func (s *seat) endInput() { s.update(func() { s.allRead = true }) }
 
 // queue counts a job when it joins the flow, with 1, and when it has run, with -1.
 func (s *seat) queue(j *job, n int) {
-	if j.writes() {
+	if s != nil && j.writes() {
 		var few [4]tagHash
 		tags := appendTags(few[:0], j)
 		s.update(func() { s.queued.add(tags, n) })
@@ -306,6 +310,22 @@ func (l *lane) followLeavers(ctx context.Context) *wire.Refusal {
 	return nil
 }
 
+// passLeavers is followLeavers if that has nobody to wait for, and otherwise reports false.
+func (l *lane) passLeavers() bool {
+	if len(l.claim.tags) == 0 {
+		return true
+	}
+	if l.claim.refusal != nil || len(l.claim.ahead) > 0 {
+		return false
+	}
+	ahead, refusal := l.seat.start(l.claim.tags)
+	if refusal == nil && len(ahead) > 0 {
+		l.seat.end(l.claim.tags)
+	}
+	l.following = refusal == nil && len(ahead) == 0
+	return l.following
+}
+
 // releaseTags follows a flight. A write that may yet commit keeps its tags until it has been barred,
 // or its attempts have passed their deadline (W4). A write with its caller's id must not be barred.
 func (l *lane) releaseTags() {
@@ -339,6 +359,9 @@ func (l *lane) releaseTags() {
 // takeSeat ends a connection whose hang-up would go unseen.
 func (c *conn) takeSeat() {
 	s := c.server
+	if !s.opts.Gateway {
+		return
+	}
 	var err error
 	if c.seat, err = s.leavers.admit(c.stream.socket, link.WatchID(c.id)); err != nil {
 		s.opts.Logger.Warn("cannot serve a client", "error", err)

@@ -14,7 +14,7 @@ func playPooled(t *testing.T, f *fakeCluster, script string) (clients []*client)
 	s, addr := f.serve(t, Options{})
 	s.backend.writers.Add(poolAbove)
 	p := &s.backend.pools[shardOfA]
-	w := p.join(&lane{}, []*job{{step: step{ops: put([]byte("{a}:first"), nil)}}}).pooledWrite
+	w := p.join(&lane{}, []*job{{step: step{ops: put([]byte("{a}:first"), nil)}}}, nil).pooledWrite
 	commands, patterns := splitScript(script)
 	for i, command := range commands {
 		clients = append(clients, dial(t, addr))

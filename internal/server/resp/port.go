@@ -72,7 +72,7 @@ func (s *Server) openPort(p *port) (err error) {
 		return err
 	}
 	p.pace = admit.NewPort(yield, p.queue.Limit)
-	if !p.secure && !p.cluster {
+	if s.opts.Gateway && !p.secure {
 		p.Listener = s.leavers.newDoor(tcp, p.queue, p.pace)
 	}
 	s.mu.Lock()

@@ -21,11 +21,14 @@ const (
 	swampedBytes = 4 << 20
 )
 
-var errUnproven = wire.Refuse(wire.Overloaded, "not attempted, because a later write has gone ahead, and the server has no room to read on and see whether this client still waits")
+var errUnproven = wire.Refuse(wire.Overloaded, "not attempted, because a later write has gone ahead, and the gateway has no room to read on and see whether this client still waits")
 
 // claimWrites takes new flights of writes, and returns those that may now run, earlier ones included. The others
 // stay in flow.unproven until a reply is at hand. With insist, or if no other flight could bring a reply, none stays.
 func (c *conn) claimWrites(flights []*flight, insist bool) []*flight {
+	if c.seat == nil {
+		return flights
+	}
 	f := &c.flow
 	tried := len(f.unproven) > 0
 	if needProof := len(flights) > 0 && c.seat.claim(flights); !needProof && !tried {
@@ -104,12 +107,12 @@ func (c *conn) sendOneByte() bool {
 	return true
 }
 
-// write sends replies. A connection that is swamped keeps their last byte for sendOneByte, or until the next reply.
+// write sends replies. A gateway's connection that is swamped keeps their last byte for sendOneByte, or until the next reply.
 func (s *stream) write(replies []byte) error {
 	if len(s.kept) > 0 {
 		replies, s.kept = append(s.kept, replies...), nil
 	}
-	if last := len(replies) - 1; last >= 0 && s.swamped() {
+	if last := len(replies) - 1; s.seat != nil && last >= 0 && s.swamped() {
 		replies, s.kept = replies[:last], []byte{replies[last]}
 	}
 	return s.send(replies)
@@ -126,8 +129,15 @@ func (s *stream) swamped() bool {
 	return !s.ended && (s.backlog.size() >= swampedBytes || !s.hasBacklogRoom() && link.Unread(s.socket) >= backedUpBytes)
 }
 
-// readSocket is the only reader of the socket. It tells the seat when the input is backed up.
+// readSocket is the only reader of the socket. It tells a gateway's seat when the input is backed up.
 func (s *stream) readSocket(p []byte) (int, error) {
+	read := net.Conn.Read
+	if s.impatient {
+		read = link.ReadNow
+	}
+	if s.seat == nil {
+		return read(s.socket, p)
+	}
 	if s.run >= backedUpBytes && !s.seat.backedUp.Load() {
 		s.run = 0
 	}
@@ -135,10 +145,6 @@ func (s *stream) readSocket(p []byte) (int, error) {
 		p = p[:min(len(p), backedUpBytes-s.run)]
 	} else if link.Unread(s.socket) == 0 { // It may wait, and cease to count as backed up meanwhile.
 		p = p[:min(len(p), backedUpBytes)]
-	}
-	read := net.Conn.Read
-	if s.impatient {
-		read = link.ReadNow
 	}
 	n, err := read(s.socket, p)
 	if s.run += n; n > 0 && s.run >= backedUpBytes {

@@ -8,48 +8,49 @@ import (
 // turn, and sends the replies. It never waits for a client or a disk. A connection with anything else to do goes on
 // by itself, on a goroutine of its own, from where the loop has left its batch.
 
-// maxTurnMembers bounds how long the first connection of a turn waits for the last.
-const maxTurnMembers = 64
+// These bound how long the first connection of a turn waits for the last, and the turn's memory.
+const maxTurnMembers, maxTurnKeys = 64, 2048
 
-// serveReady takes connections that were parked.
+// serveReady takes connections that were parked. What it cannot do at once, it leaves to other goroutines.
 func (s *Server) serveReady(ready []*conn) {
-	// A quick read must not wait for a round, which may take a trip to another region.
-	usual, other := s.takeTurn(false), (*turn)(nil)
-	var alone func() // The last connection that goes on by itself.
+	var last func() // The work that this goroutine keeps.
+	start := func(work func()) {
+		if last != nil {
+			poll.Go(last)
+		}
+		last = work
+	}
+	// Quick reads and linearizable ones take separate turns, since a round may need a trip to another region.
+	var turns [2]*turn
 	for _, c := range ready {
-		next := c.takeInput()
-		if next == nil && !usual.hold(c) {
-			if other == nil && len(usual.members) > 0 && !s.opts.Gateway {
-				other = s.takeTurn(false)
+		if instead := c.takeInput(); instead != nil {
+			start(instead)
+			continue
+		}
+		held := false
+		for i := 0; i < len(turns) && !held && (i == 0 || len(turns[0].members) > 0); i++ {
+			if turns[i] == nil {
+				turns[i] = s.takeTurn(false)
 			}
-			if other == nil || !other.hold(c) {
-				next = c.idle.goOn
+			if held = turns[i].hold(c); len(turns[i].keys) >= maxTurnKeys {
+				start(turns[i].serveAll)
+				turns[i] = nil
 			}
 		}
-		if next != nil && alone != nil {
-			poll.Go(alone)
-		}
-		if next != nil {
-			alone = next
+		if !held {
+			start(c.idle.goOn)
 		}
 	}
-	if other != nil {
-		if len(other.members) > 0 {
-			poll.Go(other.serve)
-		} else {
-			other.end()
+	for _, t := range turns {
+		switch {
+		case t == nil:
+		case len(t.members) == 0:
+			t.end()
+		default:
+			start(t.serveAll)
 		}
 	}
-	switch {
-	case len(usual.members) == 0:
-		usual.end()
-		alone()
-	case alone != nil:
-		poll.Go(alone)
-		fallthrough
-	default:
-		usual.serve()
-	}
+	last()
 }
 
 // takeInput begins a batch with what a parked connection has been sent. If that cannot be done without a wait, it returns what to call instead.

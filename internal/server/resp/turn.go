@@ -54,7 +54,7 @@ type turn struct {
 	ownCopy ownCopy
 	fetch   fetch
 
-	passOn func() // Has another goroutine go on with sendReplies.
+	serveAll, passOn func() // These are serve and sendReplies, for other goroutines.
 }
 
 // member is one connection of a turn.
@@ -67,6 +67,7 @@ type member struct {
 
 	number       uint64
 	answered     int  // Its first reads, whose replies have been written.
+	answeredKeys int  // Theirs, before any was taken back.
 	repliesStart int  // In its output.
 	failed       bool // Another turn would not answer its next read either.
 	released     bool // The turn has let it go.
@@ -86,7 +87,7 @@ func (s *Server) takeTurn(alone bool) *turn {
 	t, ok := s.spareTurns.Get().(*turn)
 	if !ok {
 		t = &turn{server: s, place: s.line.Turn(), seen: make([]seenShard, s.opts.Shards)}
-		t.passOn = t.sendReplies
+		t.serveAll, t.passOn = t.serve, t.sendReplies
 		if s.opts.NewCache != nil {
 			t.ownCopy.cache = s.opts.NewCache()
 		}
@@ -159,11 +160,15 @@ func (t *turn) answer(m *member, find func(*member, *heldRead) bool) {
 			break
 		}
 		r.replyEnd, m.answered = len(m.out.Buf), i+1
+		m.answeredKeys += r.keys
 		if r.replyEnd >= m.held.free {
 			break
 		}
 	}
 	m.out.Spill = spill
+	if m.answeredKeys > 0 {
+		m.held.usual, m.held.known = (len(m.out.Buf)-m.repliesStart)/m.answeredKeys, true
+	}
 }
 
 func (t *turn) keysOf(r *heldRead) []shard.Key { return t.keys[r.first:][:r.keys] }
