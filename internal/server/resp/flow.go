@@ -27,6 +27,8 @@ const (
 	maxFlowRows = 64
 	// maxServerJobs bounds the pipelined commands that wait, over all connections.
 	maxServerJobs = 16384
+	// maxServerFlights is shared by the deep flows. A flight of reads has a goroutine, and so takes far more memory than its jobs.
+	maxServerFlights = 2048
 	// freeJobs is how many a connection may have however crowded the server is.
 	freeJobs = 8
 
@@ -409,7 +411,11 @@ func (c *conn) startFlights(gather bool) (startAt shard.Instant) {
 
 // waitsForFlights reports that a job may not start beside those that are under way.
 func (c *conn) waitsForFlights(j *job) bool {
-	return c.order == acrossShards && j.writes() || c.flow.rows >= maxFlowRows && j.rows() > 0
+	f := &c.flow
+	if j.writes() && c.order == acrossShards || j.rows() > 0 && f.rows >= maxFlowRows {
+		return true
+	}
+	return !j.writes() && f.flights >= maxServerFlights/max(1, int(c.server.deepFlows.Load()))
 }
 
 func (c *conn) startWrites(flights []*flight, insist bool) {
