@@ -178,7 +178,7 @@ var errKilled = wire.Refuse(wire.Unavailable, "not attempted, because CLIENT KIL
 func (c *conn) kill() {
 	if socket := c.stream.socket; !c.presence.killed.Swap(true) {
 		interruptRead(socket)
-		time.AfterFunc(c.server.closingLimit(), func() { c.cut(maxOvertime) })
+		time.AfterFunc(StopTime, c.cut)
 	}
 }
 

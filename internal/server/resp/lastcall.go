@@ -2,7 +2,6 @@ package resp
 
 import (
 	"cmp"
-	"sync/atomic"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/link"
@@ -27,16 +26,14 @@ type lastCall struct {
 	// midway says that a pipeline has written, and that the network may be holding more of it.
 	midway bool
 	// wrote says that the connection has ever written.
-	wrote atomic.Bool
-	// repliedAt is the Instant at which such a one last sent replies, since it must close.
-	repliedAt atomic.Int64
+	wrote bool
 }
 
 // noteJob comes before a job starts, since the rest of its batch may take long.
 func (c *conn) noteJob(j *job) {
 	if !c.login.writing && j.changes() {
 		c.login.writing = true
-		c.lastCall.wrote.Store(true)
+		c.lastCall.wrote = true
 	}
 }
 
@@ -56,9 +53,15 @@ func (c *conn) closingFor() time.Duration {
 	return clock.Now().Sub(c.lastCall.began)
 }
 
+// waitedFor reports that a connection which must close has waited so long for input, or as long as the stop allows.
+func (c *conn) waitedFor(limit time.Duration) bool {
+	last := shard.Instant(c.server.lastInputAt.Load())
+	return c.closingFor() >= limit || last != 0 && clock.Now() >= last
+}
+
 // awaitsExec reports that a connection which must close still serves a transaction with watches.
 func (c *conn) awaitsExec() bool {
-	return len(c.multi.watches) > 0 && !c.presence.killed.Load() && c.closingFor() < lastCallTime
+	return len(c.multi.watches) > 0 && !c.presence.killed.Load() && !c.waitedFor(lastCallTime)
 }
 
 // makeLastCall comes before a batch's last replies leave, so no input is yet in answer to them.
@@ -82,7 +85,7 @@ func (c *conn) nextBatch() bool {
 	}
 	c.makeLastCall()
 	next := s.cursor() + offset(len(s.unread()))
-	if c.troubles.fenced(next) && c.closingFor() < c.server.closingLimit() {
+	if c.troubles.fenced(next) && c.closingFor() < StopTime {
 		c.lastCall.end = s.received // Without replies they would be sent again, and pass the write that failed.
 	}
 	if next >= c.lastCall.end {
@@ -98,7 +101,7 @@ func (c *conn) awaitRest() bool {
 	l := &c.lastCall
 	quiet := min(clock.Now().Sub(c.presence.movedAt), hiccupTime-quietTime) // The server itself may have stood still.
 	for ; !l.made && (c.awaitsExec() || l.midway && quiet < hiccupTime); quiet += lastCallLook {
-		if c.closingFor() > longLastCallTime {
+		if c.waitedFor(longLastCallTime) {
 			break
 		}
 		gone := link.CallerOf(c.stream.socket).Gone
@@ -128,13 +131,13 @@ func (c *conn) pipelineEnd() (end offset, final bool) {
 		}
 		if quiet >= silence {
 			return s.received, true
-		} else if c.closingFor() >= limit && quiet != -lastCallLook {
+		} else if c.waitedFor(limit) && quiet != -lastCallLook {
 			c.server.warnOfCut.Do(func() {
 				c.server.opts.Logger.Warn("closing a connection that is still sending, so its client may repeat writes", "client", s.socket.RemoteAddr())
 			})
 			return s.received, true
 		}
-		if (s.backlog.size() > maxBacklogBytes/2 || !s.hasBacklogRoom()) && c.closingFor() < longLastCallTime {
+		if (s.backlog.size() > maxBacklogBytes/2 || !s.hasBacklogRoom()) && !c.waitedFor(longLastCallTime) {
 			l.midway = true
 			return s.received, false
 		}
@@ -147,29 +150,5 @@ func (c *conn) pipelineEnd() (end offset, final bool) {
 	}
 }
 
-// noteReplies follows the sending of replies.
-func (c *conn) noteReplies() {
-	if c.lastCall.wrote.Load() && c.closing() {
-		c.lastCall.repliedAt.Store(int64(clock.Now()))
-	}
-}
-
-// lastReply brings repliedAt up to date, and returns it. One write can last for many seconds while its client reads.
-func (c *conn) lastReply() shard.Instant {
-	at := &c.lastCall.repliedAt
-	if last, caller := at.Load(), link.CallerOf(c.stream.socket); caller.Full && c.lastCall.wrote.Load() {
-		at.CompareAndSwap(last, max(last, int64(clock.Now().Add(-caller.Unanswered))))
-	}
-	return shard.Instant(at.Load())
-}
-
-// cut closes the socket of a connection whose time is up. A writer that is still taking replies gets
-// up to so much overtime, since it would repeat its writes for lack of the last one.
-func (c *conn) cut(overtime time.Duration) {
-	last := c.lastReply()
-	if overtime <= 0 || last == 0 || clock.Now().Sub(last) > lastReplyTime {
-		_ = c.stream.socket.Close()
-		return
-	}
-	time.AfterFunc(lastCallLook, func() { c.cut(overtime - lastCallLook) })
-}
+// cut ends a connection whose time is up.
+func (c *conn) cut() { _ = c.stream.socket.Close() }

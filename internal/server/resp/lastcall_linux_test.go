@@ -6,7 +6,6 @@ import (
 	"net"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -226,48 +225,5 @@ func TestAClosingServerTakesAFullBacklogForNoSilence(t *testing.T) {
 	node.login.writing = true
 	if node.makeLastCall(); !node.nextBatch() {
 		t.Error("the rest of the pipeline was not taken")
-	}
-}
-
-func TestOnlyAWriterThatTakesItsRepliesGetsOvertime(t *testing.T) {
-	for _, c := range []struct {
-		wrote, replies, spared bool
-		overtime               time.Duration
-	}{
-		{wrote: true, replies: true, overtime: maxOvertime, spared: true},
-		{wrote: true, replies: true},
-		{wrote: true, overtime: maxOvertime},
-		{replies: true, overtime: maxOvertime},
-	} {
-		u := newUnserved(t, Options{})
-		node := u.accept()
-		u.server.closing.Store(true)
-		if node.lastCall.wrote.Store(c.wrote); c.replies {
-			node.out.OK()
-			node.flush()
-		}
-		node.cut(c.overtime)
-		if _, err := u.socket.Write([]byte("+")); (err == nil) != c.spared {
-			t.Errorf("%+v: a write gave %v", c, err)
-		}
-	}
-}
-
-func TestAWriterCountsAsTakingRepliesInTheMiddleOfOneWrite(t *testing.T) {
-	t.Parallel()
-	for first, writes := range map[string]bool{"INCR a": true, "GET a": false} {
-		for _, gateway := range []bool{false, true} {
-			u := newUnserved(t, Options{Gateway: gateway})
-			u.fake.connect(t).do("SET big %s", strings.Repeat("v", 50_000))
-			_ = u.socket.(*net.TCPConn).SetWriteBuffer(1)
-			node, began := u.accept(), clock.Now().Add(-2*kernelTick)
-			u.send(first + "\r\n" + strings.Repeat("GET big\r\n", 200))
-			var serving sync.WaitGroup
-			serving.Go(node.serve)
-			eventually(t, "the replies wait for the client", func() bool { return link.CallerOf(u.socket).Full })
-			eventually(t, "only a writer's replies are dated", func() bool { return node.lastReply() > max(began, 0) == writes })
-			_ = u.socket.Close()
-			serving.Wait()
-		}
 	}
 }

@@ -24,7 +24,7 @@ var briefLinger = linger{silence: lingerTime, limit: lingerTime}
 
 func (c *conn) linger() linger {
 	switch {
-	case !c.lastCall.wrote.Load() || clock.Now().Sub(c.presence.movedAt) > c.server.closingLimit():
+	case !c.lastCall.wrote || clock.Now().Sub(c.presence.movedAt) > StopTime:
 		return briefLinger
 	case c.library.closesAtEOF() || c.mayBeIoredis():
 		return linger{silence: longLastCallTime, limit: longLastCallTime}

@@ -5,6 +5,10 @@
 package resp
 
 import (
+	"fmt"
+	"io"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,8 +18,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// serveVirtually is serve for the virtual time of testing/synctest. opts must have no Fetcher,
-// since the pool of fetches would pass their timers on to tests in real time.
+// serveVirtually is serve for the virtual time of testing/synctest.
 func (f *fakeCluster) serveVirtually(t testing.TB, opts Options) (s *Server, connect func() *client) {
 	network := new(memnet.Network)
 	listener := network.Listen(t)
@@ -48,4 +51,43 @@ func TestTheSlowLogHasExactlyTheTimeThatAWriteTook(t *testing.T) {
 			t.Errorf("the slow log has %+v", logged)
 		}
 	})
+}
+
+// Each client alone could keep a stop waiting for longer.
+func TestAStopEndsByItsDeadline(t *testing.T) {
+	large := "SET large " + strings.Repeat("v", 50_000) + "\r\n"
+	for name, act := range map[string]func(c *client) error{
+		"it keeps sending": func(c *client) error {
+			_, err := io.WriteString(c.Conn, "SET a "+strings.Repeat("v", packetBytes)+"\r\n")
+			return err
+		},
+		"it keeps reading": func(c *client) error {
+			_, err := io.CopyN(io.Discard, c.Conn, 100_000)
+			return err
+		},
+		"it does neither": func(*client) error { return nil },
+	} {
+		for _, left := range []time.Duration{StopTime, StopTime - 2*time.Second} {
+			t.Run(fmt.Sprint(name, ", with ", left), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					s, connect := newFake().serveVirtually(t, Options{Timeout: time.Minute})
+					c := connect()
+					c.send(large + strings.Repeat("GET large\r\n", 1000))
+					synctest.Wait()
+					var acting sync.WaitGroup
+					defer acting.Wait()
+					deadline := time.Now().Add(left)
+					acting.Go(func() {
+						for time.Now().Before(deadline.Add(StopTime)) && act(c) == nil {
+							time.Sleep(quietTime)
+						}
+					})
+					s.CloseBy(deadline)
+					if over := time.Since(deadline); over > 0 {
+						t.Errorf("the stop ended %v late", over)
+					}
+				})
+			})
+		}
+	}
 }
