@@ -84,19 +84,24 @@ func Unchanged(key []byte, version, readAt Position) Op {
 	return op
 }
 
-// ownChange is the Number of an OpCommand that has been SetApart.
-const ownChange = 1
+// The flags in the Number of an OpCommand.
+const (
+	ownChange = 1 << iota // It has been SetApart.
+	// LoneScript marks a script that is all of its caller's write. Should it share an entry with others, and that
+	// not be short, the write fails with EffectsTooLarge. Its sender then tries again in parts, so nobody waits for it.
+	LoneScript
+)
 
 // SetApart marks the first OpCommand among the ops of one caller's write, which is to share an entry with others. The changes
 // before it then stay in the log, for feeds to show.
 func SetApart(ops []Op) {
 	if i := slices.IndexFunc(ops, func(op Op) bool { return op.Kind == OpCommand }); i >= 0 {
-		ops[i].Number = ownChange
+		ops[i].Number |= ownChange
 	}
 }
 
 // IsApart reports that SetApart has marked the op.
-func (o *Op) IsApart() bool { return o.Kind == OpCommand && o.Number == ownChange }
+func (o *Op) IsApart() bool { return o.Kind == OpCommand && o.Number&ownChange != 0 }
 
 // Adds reports whether the op may add data to a disk.
 func (o Op) Adds() bool {

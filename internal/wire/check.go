@@ -38,12 +38,17 @@ func (r *Request) Check(shards int) *Refusal {
 
 func (r *Request) checkKey(key []byte, home shard.ID) *Refusal {
 	if len(key) > shard.MaxKeyBytes {
-		return Refuse(TooLarge, "a key has %d bytes; the limit is %d", len(key), shard.MaxKeyBytes)
+		return ErrKeySize(len(key))
 	}
 	if home != r.Shard {
 		return Refuse(Invalid, "key %q is in shard %d, not %d; give the keys a common {tag}", key, home, r.Shard)
 	}
 	return nil
+}
+
+// ErrKeySize refuses a key that is too long.
+func ErrKeySize(bytes int) *Refusal {
+	return Refuse(TooLarge, "a key has %d bytes; the limit is %d", bytes, shard.MaxKeyBytes)
 }
 
 func checkCount(keys int) *Refusal {
@@ -97,7 +102,7 @@ func (r *Request) checkWrite(shards int) *Refusal {
 		case op.Kind == shard.OpDeleteTag && (len(op.Key) == 0 || op.If != shard.Always):
 			return Refuse(Invalid, "deleting a tag needs a tag that is not empty, and takes no condition")
 		case !r.Restoring && op.Kind != shard.OpDelete && op.Kind != shard.OpDeleteTag && shard.Reserved(op.Key):
-			return errReserved
+			return ErrReserved
 		case op.Kind == shard.OpCommand:
 			if bad := r.checkFurtherKeys(op.Value, shards, &keys); bad != nil {
 				return bad

@@ -92,10 +92,11 @@ func (r *Request) checkFurtherKeys(command shard.Command, shards int, keys *int)
 			return bad
 		}
 		if shard.Reserved(key) {
-			return errReserved
+			return ErrReserved
 		}
 	}
 	return nil
 }
 
-var errReserved = Refuse(Invalid, "only `cascade restore` may write keys that start with %q", shard.RestorePrefix)
+// ErrReserved refuses a key that is Cascade's own.
+var ErrReserved = Refuse(Invalid, "only `cascade restore` may write keys that start with %q", shard.RestorePrefix)

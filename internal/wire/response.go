@@ -65,6 +65,8 @@ type Response struct {
 	Uncommitted bool
 	// Forwarded says that another node took the write: the primary of Config.
 	Forwarded bool
+	// Reached has the rows that a query's scripts have read beyond the request's keys. It is not sent.
+	Reached []shard.Row
 }
 
 // Answer is what came of one write of a series.
@@ -208,7 +210,8 @@ func Explain(o shard.Outcome) *Refusal {
 		return RefusalIn(bytes.Join(o.Replies, nil))
 	default:
 		return Refuse(TooLarge, "the write would store more than %d bytes, or delete or test values of more than %d, "+
-			"or visit more than %d members, or have replies of more than %d bytes (%d on a primary that is short of memory)",
+			"or visit more than %d members, or have replies of more than %d bytes (%d on a primary that is short of memory), "+
+			"or a script needs more time or memory than it may have",
 			shard.MaxBatchBytes, shard.MaxLookupBytes, shard.MaxWriteVisits, shard.MaxReplyBytes, shard.MaxSparingReplyBytes)
 	}
 }

@@ -117,6 +117,9 @@ var typesByInitial = map[byte]shard.Type{'h': shard.TypeHash, 's': shard.TypeSet
 // modelCommand runs an OpCommand, unless its key has another type.
 func modelCommand(after rows, op shard.Op, position shard.Position) (result int64, reply []byte, fits bool) {
 	words, _, _, _ := shard.Command(op.Value).Unpack(nil)
+	if command.IsScript(op.Value) {
+		return modelScript(after, op, position), nil, true
+	}
 	key, t := string(op.Key), typesByInitial[words[0][0]]
 	old := after[key]
 	if old.Exists() && old.Type != t {

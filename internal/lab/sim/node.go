@@ -75,6 +75,7 @@ func (n *node) run(boot shard.BootID, own clock) {
 		World: replica.World{
 			Log: diskLog{n.disk}, State: diskState{n.disk}, Boots: n.disk,
 			Network: p, Control: p, Witness: p, Snapshots: p, Jobs: &jobs{process: p}, Workers: &writeWorkers{process: p}, Aside: p, Observer: p,
+			Scripts: interpreter,
 		},
 		Self: shard.Member{Node: n.ID, Boot: boot}, Floor: n.disk.floor, Layout: n.layout, Level: n.level(), Release: tree.DefaultRelease,
 		Seats: n.disk.seats, Disposal: p, Stored: n.disk.stored(),

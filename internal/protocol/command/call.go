@@ -40,6 +40,10 @@ func (c *Command) Split(words [][]byte) (Call, *wire.Refusal) {
 		return Call{c, words, nil}, nil
 	case c.Keys == KeyPairs:
 		return c.splitPairs(words), nil
+	case c.Keys == ScriptKeys:
+		return c.splitScript(words)
+	case c.Keys == noKeys:
+		return Call{c, nil, words}, nil
 	case c.Keys == CountedKeys:
 		return c.splitCounted(nil, words[0], words[1:])
 	default:
@@ -101,6 +105,8 @@ func (c *Command) fits(keys, arguments int) bool {
 		return arguments == 0 && c.takes(words)
 	case KeyPairs:
 		return keys == arguments
+	case ScriptKeys:
+		return arguments >= 2
 	default:
 		return (keys > 1 || c.Keys == CountedKeys) && c.takes(words+1)
 	}

@@ -1,6 +1,7 @@
 // Package command is the one engine for Redis's commands on keys of every type. It is pure.
 //
 // table.go lists the commands. Their bodies are in strings.go, keys.go, hashes.go, sets.go and sortedsets.go.
+// A script is a command that runs others, through an Interpreter that only servers have (script.go).
 // Every interface parses a user's words into a Call, and sends that as a shard.Command:
 //
 //   - One that writes is an op of a write. The primary turns a write's ops into effects against the end of its

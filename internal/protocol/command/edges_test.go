@@ -191,6 +191,9 @@ func TestEveryCommandKeepsToItsBudgetAtTheEdgesOfItsLimits(t *testing.T) {
 	const draws, perHeldByte, perLoggedByte, perWord = 20, 12, 24, 512
 	c, random := collectionsAtTheEdges(), rand.New(rand.NewPCG(1, 1))
 	for _, command := range Commands {
+		if command.RunsScript() {
+			continue // Package script has the same test for those.
+		}
 		form, known := formOf(command.Name)
 		wellFormed := false
 		for range draws {

@@ -55,6 +55,7 @@ type Scratch struct {
 	results    [4]int64
 	evaluation evaluation
 	runner     Runner
+	Scripting  Scripting
 	Sparing    bool // See shard.MaxSparingReplyBytes.
 	// Visits, unless it is zero, takes the place of shard.MaxWriteVisits.
 	Visits int
@@ -70,7 +71,7 @@ func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now
 	budget := WriteBudget()
 	budget.Visits = cmp.Or(s.Visits, budget.Visits)
 	s.runner.Begin(budget)
-	s.runner.Clock = e
+	s.runner.Clock, s.runner.Scripting = e, s.Scripting
 	s.runner.Seed(uint64(position), uint64(now.Latest))
 	results := slices.Grow(s.results[:0], len(ops))[:len(ops)]
 	var replies [][]byte
@@ -129,10 +130,14 @@ func MaySetLifetime(op *shard.Op) bool {
 		return false
 	}
 	words, further, _, ok := shard.Command(op.Value).Unpack([][]byte{op.Key})
-	if !ok || !c.HasPlan() || !c.fits(1+further, len(words)-2-further) {
-		return true
+	return !ok || !c.fits(1+further, len(words)-2-further) || Call{c, words[:1+further], words[2+further:]}.maySetLifetime()
+}
+
+func (c Call) maySetLifetime() bool {
+	if timed := c.Has(Timed) && c.Has(Writes); !timed || !c.HasPlan() {
+		return timed
 	}
-	plan, _ := Call{c, words[:1+further], words[2+further:]}.Plan()
+	plan, _ := c.Plan()
 	return slices.ContainsFunc(plan.Ops, func(op shard.Op) bool { return op.Expiry >= shard.ExpiryAfter })
 }
 

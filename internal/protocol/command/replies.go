@@ -17,7 +17,7 @@ func (e *evaluation) command(op *shard.Op) (int64, shard.Failure) {
 	case reply[0] == ':':
 		n, _ := ParseInteger(reply[1 : len(reply)-len("\r\n")])
 		return n, shard.NoFailure
-	case refusal != nil && !op.Optional:
+	case !op.Optional && (refusal != nil || reply[0] == '-' && IsScript(op.Value)):
 		e.reply = bytes.Clone(reply)
 		return 0, shard.CommandFailed
 	default:

@@ -11,7 +11,7 @@ import (
 
 // Reword returns a writing command's reply, given the one that it has had in the other dialect.
 func Reword(command shard.Command, first []byte) []byte {
-	if len(first) == 0 || first[0] == '-' || first[0] == ':' {
+	if len(first) == 0 || first[0] == '-' || first[0] == ':' || IsScript(command) {
 		return first
 	}
 	words, furtherKeys, dialect, _ := command.Unpack(nil)

@@ -33,7 +33,8 @@ type Runner struct {
 	account
 
 	// Clock serves the commands that are Timed.
-	Clock Clock
+	Clock     Clock
+	Scripting Scripting
 	// Varies says that the last command drew members at random or used the time, so that the same one may have another reply.
 	Varies bool
 

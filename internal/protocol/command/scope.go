@@ -16,6 +16,9 @@ const (
 	everyKey       // Of a tag.
 )
 
+// WholeShard is the scope of every key of a shard, which only a script can come to reserve.
+const WholeShard Scope = 0
+
 // ScopesOf returns what an op touches, and what it must not swap places with.
 func ScopesOf(op *shard.Op) (touches, follows [2]Scope) {
 	name := Scope(xxh3.Hash(op.Key))

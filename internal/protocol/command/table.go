@@ -32,7 +32,7 @@ func (a action) run(r *Runner) *wire.Refusal { return a(r) }
 // Keys says which of a command's words are keys.
 type Keys uint8
 
-// The keys come directly after the name.
+// The keys come directly after the name, but for those of a script.
 const (
 	OneKey Keys = iota
 	TwoKeys
@@ -40,6 +40,8 @@ const (
 	KeyPairs          // Each is followed by one argument.
 	CountedKeys       // Their number, and then the keys.
 	OneAndCountedKeys // A destination, and then the same.
+	ScriptKeys        // A script, and then the same. There may be none.
+	noKeys
 )
 
 // Flags say what others must know of a command.
@@ -57,6 +59,8 @@ const (
 	CountsChanges
 	// Unrepeatable says that Redis may leave the same data in another state. So an import copies its key again.
 	Unrepeatable
+	// namesChannel says that its key is none.
+	namesChannel
 )
 
 // Has reports whether the command has a flag.
@@ -94,6 +98,9 @@ var Commands = []Command{
 	{"expireat", -3, OneKey, shard.Level5, Writes | CountsChanges | Timed, planExpire(atSeconds)},
 	{"pexpireat", -3, OneKey, shard.Level5, Writes | CountsChanges | Timed, planExpire(atMilliseconds)},
 	{"persist", 2, OneKey, shard.Level5, Writes | CountsChanges, planner(planPersist)},
+
+	{"eval", -3, ScriptKeys, shard.Level5, Writes | Unrepeatable, action(eval)},
+	{"eval_ro", -3, ScriptKeys, shard.Level5, Reads, action(eval)},
 
 	{"hset", -4, OneKey, anyLevel, Writes, setFields("hset", (*reply).count)},
 	{"hmset", -4, OneKey, anyLevel, Writes, setFields("hmset", func(o *reply, _ int) { o.OK() })},

@@ -5,6 +5,7 @@ package replica
 
 import (
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
@@ -62,6 +63,7 @@ type World struct {
 	Workers   Workers
 	Aside     Aside
 	Observer  Observer
+	Scripts   command.Interpreter // Or nil.
 }
 
 // Effort counts the work that one message can set off many times over. The simulator charges for it.

@@ -9,6 +9,7 @@
 //  3. It is evaluated within the node's step, on what memory holds and with a small budget (evaluation.go).
 //  4. If that cannot be done now, it is held, and later writes of its keys wait behind it (held.go). It may
 //     wait for a member to tell the time (time.go), or for a worker, which evaluates it outside any step (work.go).
+//     A script reserves further keys as it meets them (scripts.go).
 //  5. Its effects are logged, unless it has none (take.go).
 //  6. It is answered once its entry has committed, or a round has proven its position (answers.go).
 //

@@ -17,6 +17,8 @@ const (
 	// A write is short if its commands take at most this, and its lookups as much again.
 	shortVisits      = 1000
 	shortVisitsPerOp = 8
+	// shortVisitsPerScript is what a lock or a limiter takes, with room to spare.
+	shortVisitsPerScript = 100
 	// stepVisits is for all the writes of one step. Those that come after it is spent go to workers.
 	stepVisits = 10_000
 	// elementVisits is for a lookup of elements in the state, which may have to unpack a block.
@@ -34,6 +36,8 @@ const (
 	overBudget             // The write is not short.
 	uncheckedTime          // It depends on the time of day, and members must first confirm that (W3).
 	disputedKey            // It depends on which of two clocks is right.
+	disputedLife           // A script sets a lifetime while two clocks are tied.
+	unreservedKey          // A script uses a key that another write may be using.
 	failedDisk
 )
 
@@ -50,6 +54,7 @@ type evaluation struct {
 	obstacle obstacle
 	needs    TimeCheck // With uncheckedTime.
 	err      error     // With failedDisk.
+	wanted   []byte    // With unreservedKey.
 }
 
 // inputs are all that an evaluation sees of its node.
@@ -61,6 +66,7 @@ type inputs struct {
 	applied  shard.Position
 	pending  []shard.Entry
 	deletion lastDeletions
+	reach    reach
 
 	now           walltime.Span
 	checked       TimeCheck
@@ -88,6 +94,7 @@ func (t *Term) prepare(e *evaluation, checked TimeCheck, visits int) {
 		e.disputedUntil = tie.DisputedUntil(t.host.Now, t.host.Wall)
 	}
 	e.obstacle, e.spent = none, 0
+	e.scratch.Scripting = command.Scripting{Interpreter: t.host.Scripts, Guard: e, Shards: t.host.Layout.Shards()}
 	e.scratch.Visits = visits
 	e.scratch.Sparing = t.node.receipts.tight() // One large reply would then hold up all writes for seconds.
 }
@@ -105,22 +112,32 @@ func (rowsInUse) WalkElements(shard.ID, []byte, shard.Walk, func(name, value []b
 	return shard.ErrOnDisk
 }
 
-func visitsOfShort(w *shard.Write) int { return shortVisits + shortVisitsPerOp*len(w.Ops) }
+func visitsOfShort(w *shard.Write) int {
+	visits := shortVisits + shortVisitsPerOp*len(w.Ops)
+	for i := range w.Ops {
+		if isLoneScript(w.Ops[i]) {
+			visits += shortVisitsPerScript
+		}
+	}
+	return min(visits, shard.MaxWriteVisits-1)
+}
 
 // evaluateInStep returns an evaluation that lasts until the next call.
-func (t *Term) evaluateInStep(w *shard.Write, checked TimeCheck) *evaluation {
-	n, e := t.node, &t.node.evaluation
+func (t *Term) evaluateInStep(r *request) *evaluation {
+	n, e, w := t.node, &t.node.evaluation, r.next()
 	if n.stepAt != t.host.Now {
 		n.stepAt, n.stepVisits = t.host.Now, stepVisits
 	}
 	short := visitsOfShort(w)
 	visits := min(short, max(n.stepVisits, 1))
-	t.prepare(e, checked, visits)
+	t.prepare(e, r.checked, visits)
+	e.reach = reach{write: r.write, claims: r.claims, line: &t.line}
 	if n.stepVisits <= 0 && slices.ContainsFunc(w.Ops, func(op shard.Op) bool { return command.LooksUp(&op) }) {
 		e.obstacle = notNow
 		return e
 	}
 	e.run(w.Ops)
+	e.reach = reach{}
 	n.stepVisits -= e.spent + visits - e.lookups
 	if e.obstacle == overBudget && visits < short {
 		e.obstacle = notNow

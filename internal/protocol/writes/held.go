@@ -20,9 +20,13 @@ const heldOpBytes = 256
 type line struct {
 	held      []*request // In order of arrival.
 	reserved  map[command.Scope]reservation
+	lastTurn  turn
 	listed    bool // In Node.holding.
 	worksLong bool // A worker has a long write of this term, which may have been given up.
 }
+
+// turn numbers the held requests in order.
+type turn uint64
 
 // reservation is the held requests that touch one scope. Those of a key end in their order, and those of a tag in any.
 type reservation struct {
@@ -35,6 +39,9 @@ type reservation struct {
 func (l *line) placeBehind(r *request) (waits bool) {
 	if len(l.held) == 0 {
 		return false
+	}
+	if earlier := l.reserved[command.WholeShard].latest; earlier != nil {
+		r.after = append(r.after, earlier)
 	}
 	ops := r.write.KeyByKey()
 	for i := range ops {
@@ -59,7 +66,7 @@ func (l *line) reserves(key []byte) bool {
 		return false
 	}
 	_, follows := command.ScopesOf(&shard.Op{Key: key})
-	return l.reserved[follows[0]].ops+l.reserved[follows[1]].ops > 0
+	return l.reserved[follows[0]].ops+l.reserved[follows[1]].ops+l.reserved[command.WholeShard].ops > 0
 }
 
 // hold copies a request out of its caller's memory, and puts it at the end of the line.
@@ -72,8 +79,10 @@ func (t *Term) hold(arrived request) {
 	if t.reserved == nil {
 		t.reserved = make(map[command.Scope]reservation)
 	}
-	for scope := range scopesTouched(r.write) {
-		t.reserved[scope] = reservation{latest: r, ops: t.reserved[scope].ops + 1}
+	t.lastTurn++
+	r.turn = t.lastTurn
+	for scope := range r.scopes() {
+		t.reserve(scope, r)
 	}
 	r.bytes = r.write.Bytes() + heldOpBytes*(len(r.write.Ops)+1)
 	t.node.heldBytes += r.bytes
@@ -83,14 +92,29 @@ func (t *Term) hold(arrived request) {
 	}
 	if r.checked < r.needs {
 		t.leader.AskTime()
-	} else if len(r.after) == 0 {
+	} else if len(r.after) == 0 && !r.afterAll {
 		t.startWork(r)
 	}
 }
 
-func scopesTouched(w *shard.Write) iter.Seq[command.Scope] {
+func (l *line) reserve(scope command.Scope, r *request) {
+	all := l.reserved[scope]
+	if all.latest == nil || all.latest.turn < r.turn {
+		all.latest = r
+	}
+	all.ops++
+	l.reserved[scope] = all
+}
+
+// scopes yields what a request reserves.
+func (r *request) scopes() iter.Seq[command.Scope] {
 	return func(yield func(command.Scope) bool) {
-		ops := w.KeyByKey()
+		for _, scope := range r.claims {
+			if !yield(scope) {
+				return
+			}
+		}
+		ops := r.write.KeyByKey()
 		for i := range ops {
 			touches, _ := command.ScopesOf(&ops[i])
 			if !yield(touches[0]) || !yield(touches[1]) {
@@ -110,7 +134,7 @@ func (t *Term) ReviewHeld() {
 		if r.checked < r.needs && !timeAwaited {
 			r.checked = t.leader.TimeCheck(r.since)
 		}
-		ended := !inDoubt && r.mayGoOn(first) && t.resume(r)
+		ended := !inDoubt && r.mayGoOn(first) && t.resume(r, first)
 		if !ended && t.host.Now.Sub(r.since) > answerWithin {
 			t.refuse(r, t.errHeldTooLong(r))
 			ended = true
@@ -138,7 +162,7 @@ func (r *request) mayGoOn(first bool) bool {
 }
 
 // resume reports whether a held request has ended. If it needs a worker, it gets one.
-func (t *Term) resume(r *request) (ended bool) {
+func (t *Term) resume(r *request, first bool) (ended bool) {
 	if r.work == nil && r.place == longWorker && t.worksLong {
 		return false
 	}
@@ -153,7 +177,7 @@ func (t *Term) resume(r *request) (ended bool) {
 	if t.advance(r) {
 		return true
 	}
-	if r.checked >= r.needs {
+	if r.mayGoOn(first) {
 		t.startWork(r)
 	}
 	return false
@@ -168,7 +192,7 @@ func (t *Term) errHeldTooLong(r *request) *wire.Refusal {
 
 // free gives up what a request that has ended had reserved. A worker that still has it works in vain.
 func (t *Term) free(r *request) {
-	for scope := range scopesTouched(r.write) {
+	for scope := range r.scopes() {
 		left := t.reserved[scope]
 		left.ops--
 		if left.ops == 0 {
@@ -177,9 +201,7 @@ func (t *Term) free(r *request) {
 			t.reserved[scope] = left
 		}
 	}
-	if r.work != nil {
-		r.work.cancelled.Store(true)
-	}
+	r.dropWork()
 	t.node.heldBytes -= r.bytes
 	*r = request{ended: true}
 }

@@ -19,7 +19,9 @@ type request struct {
 
 	// These are for a request that is held.
 	after    []*request // The earlier ones that share a key with it, and may not have ended.
-	afterAll bool       // It deletes a tag that is reserved, and waits for every earlier one.
+	afterAll bool       // It waits for every earlier one, since it deletes a tag that is reserved, or has claims.
+	claims   claims     // What its scripts have reserved beyond the keys that they name.
+	turn     turn       // Zero until it is held.
 	work     *work      // The evaluation of its next write, once a worker has been given that.
 	bytes    int
 	ended    bool

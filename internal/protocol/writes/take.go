@@ -55,7 +55,7 @@ func (t *Term) settle(r *request) (waiter, *wire.Refusal) {
 		case done != nil:
 			e, done = &done.evaluation, nil
 		case r.place == inStep:
-			e = t.evaluateInStep(w, r.checked)
+			e = t.evaluateInStep(r)
 		default:
 			return waiter{}, nil
 		}
@@ -77,7 +77,15 @@ func (t *Term) settle(r *request) (waiter, *wire.Refusal) {
 		case notNow:
 			r.place = shortWorker
 		case overBudget:
+			if e.failIfCrowded(w.Ops) {
+				return t.log(w, e), nil
+			}
 			r.place = longWorker
+		case unreservedKey:
+			t.claim(r, e.wanted)
+			return waiter{}, nil
+		case disputedLife:
+			return waiter{}, t.errNoLifetimes()
 		case disputedKey:
 			return waiter{}, t.errDisputed()
 		case failedDisk:

@@ -11,18 +11,21 @@ import (
 // refuseInTie refuses a write whose effects depend on which of two clocks is right (W3). It is refused like
 // one that lacks room, since a client that took the shard for unavailable would hold up its other writes.
 func (t *Term) refuseInTie(w *shard.Write) *wire.Refusal {
-	tie := t.host.Clocks.Tie
-	if !tie.Tied() {
+	if !t.host.Clocks.Tie.Tied() {
 		return nil
 	}
 	ops := t.unloggedOps(w)
 	if slices.ContainsFunc(ops, startsLife) {
-		return wire.Refuse(wire.Overloaded, "shard %d sets no lifetimes: its primary %s %v", t.copy.ID, t.host.Self.Node, tie)
+		return t.errNoLifetimes()
 	}
 	if t.meetsDisputedKey((&shard.Write{Ops: ops}).KeyByKey()) {
 		return t.errDisputed()
 	}
 	return nil
+}
+
+func (t *Term) errNoLifetimes() *wire.Refusal {
+	return wire.Refuse(wire.Overloaded, "shard %d sets no lifetimes: its primary %s %v", t.copy.ID, t.host.Self.Node, t.host.Clocks.Tie)
 }
 
 func (t *Term) errDisputed() *wire.Refusal {

@@ -35,6 +35,7 @@ func (t *Term) startWork(r *request) {
 	w, k := r.next(), new(work)
 	t.prepare(&k.evaluation, r.checked, visitsOfShort(w))
 	t.detach(&k.inputs, w)
+	k.reach = reach{write: r.write, claims: r.claims}
 	r.work = k
 	task := replica.Work{Shard: t.copy.ID, Long: long}
 	if long {
@@ -57,7 +58,8 @@ func (t *Term) startWork(r *request) {
 
 // detach makes inputs independent of all that later steps change, and lets them wait for the disk.
 func (t *Term) detach(in *inputs, w *shard.Write) {
-	deletions, pending := deletionsThen{}, false
+	deletions := deletionsThen{}
+	pending := slices.ContainsFunc(w.Ops, func(op shard.Op) bool { return command.Of(&op).RunsScript() }) // It may use any key.
 	for _, op := range w.KeyByKey() {
 		if op.If != shard.Always {
 			deletions[string(op.Key)] = t.deletions.LastDeletion(op.Key)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -35,8 +36,12 @@ func (e expiring) holdsUp() bool { return e.keys != nil || e.unchecked != 0 || e
 
 func (r *reads) expiring(req *wire.Request, out *wire.Response, arrival shard.Instant) (due expiring) {
 	var then readTime
-	for i := range out.Rows {
-		row := &out.Rows[i]
+	rows := out.Rows
+	if len(req.Queries) > 0 && len(out.Reached) > 0 {
+		rows = slices.Concat(rows, out.Reached)
+	}
+	for i := range rows {
+		row := &rows[i]
 		if row.ExpiresAt == 0 {
 			continue
 		}
@@ -49,7 +54,7 @@ func (r *reads) expiring(req *wire.Request, out *wire.Response, arrival shard.In
 			return expiring{tie: then.tie}
 		case !row.Due(then.Earliest):
 			due.unchecked = arrival
-		case req.Verb == wire.Get:
+		case req.Verb == wire.Get && i < len(req.Keys):
 			due.keys = append(due.keys, req.Keys[i])
 		default:
 			due.keys = append(due.keys, bytes.Clone(row.Key)) // So that the page is not kept while the read waits.

@@ -35,7 +35,8 @@ var (
 		filler           string // Makes a collection large.
 		stores, removals []string
 	}{
-		{"", []string{"SET % @", "SETNX % @", "SETEX % 9999 @", "PSETEX % 9999999 @", "MSET % @", "GETSET % @", "APPEND % @", "CS.SET % @", "CS.BATCH SET % @", "FCALL CS.SET 1 % % @", "MULTI; SET % @; EXEC"},
+		{"", []string{"SET % @", "SETNX % @", "SETEX % 9999 @", "PSETEX % 9999999 @", "MSET % @", "GETSET % @", "APPEND % @", "CS.SET % @", "CS.BATCH SET % @", "FCALL CS.SET 1 % % @", "MULTI; SET % @; EXEC",
+			"EVAL redis.call('set',KEYS[1],'@') 1 %", "SCRIPT LOAD return(redis.call('set',ARGV[1],ARGV[2])); EVALSHA 873fba7c10386e8c455ae3a6fd613a3ccc18ba6f 1 $ % @"},
 			[]string{"SETEX % 9999 x", "MSET % x", "CS.SET % x", "GETEX % PX 1", "GETSET % x", "GETDEL %", "SET % x GET"}},
 		{"HSET % m? x", []string{"HSET % @ @", "HMSET % @ @", "HSETNX % @ @", "CS.WRITE % ID @ DO HSET % @ @", "HINCRBY % @ 1", "HINCRBYFLOAT % @ 1"},
 			[]string{"HDEL % @", "HSET % @ x; HDEL % @", "MULTI; HGET % @; DEL %; EXEC"}},

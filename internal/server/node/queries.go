@@ -2,15 +2,25 @@ package node
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/protocol/command"
+	"github.com/cascade-kv/cascade/internal/server/script"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
+
+func newInterpreter(o Options) *script.Interpreter {
+	in := script.New(memoryOf(o).script(), memoryOf(o).programs())
+	in.OnBug = func(err error) {
+		o.Logger.Error("a script has met a bug in Cascade, and has had no effect", "error", err)
+	}
+	return in
+}
 
 // querier is the memory for answering a request's queries.
 type querier struct {
@@ -25,7 +35,7 @@ var queriers = sync.Pool{New: func() any {
 	return q
 }}
 
-var errQueryTooLarge = wire.Refuse(wire.TooLarge, "the read would return more than %d bytes, or do more work than a visit of %d members; ask for a range, or scan",
+var errQueryTooLarge = wire.Refuse(wire.TooLarge, "the read would return more than %d bytes, or do more work than a visit of %d members; ask for a range, or scan. A script has the time and memory of a write",
 	shard.MaxBatchBytes, shard.MaxReadVisits)
 
 var errQueryAbandoned = wire.Refuse(wire.Unavailable, "the read was given up before it had finished")
@@ -38,13 +48,19 @@ func (r *reads) query(ctx context.Context, req *wire.Request, out *wire.Response
 	q := queriers.Get().(*querier)
 	defer queriers.Put(q)
 	q.runner.Clock = &r.node.engine.time
+	q.runner.Scripting = command.Scripting{Interpreter: r.node.scripts, Guard: q, Shards: len(r.copyViews)}
 	budget := sparingBudget
 	if !arena.Sparing {
 		budget = command.ReadBudget()
 		budget.Abandoned = abandonment(ctx)
 	}
 	rows, position, err := r.node.state.Read(req.Shard, req.Keys, out.Rows[:0], arena, &q.view, func() { q.run(req, budget) })
-	switch hideHeads(rows); {
+	hideHeads(rows)
+	asked := min(len(rows), len(req.Keys))
+	rows, out.Reached = rows[:asked], rows[asked:]
+	switch {
+	case errors.Is(err, state.ErrUnsteady):
+		out.Refusal = *wire.Refuse(wire.Overloaded, "%v; declare its keys, or use EVAL", err)
 	case err != nil || !q.runner.Stopped():
 	case arena.Sparing:
 		arena.Outgrow()
@@ -91,6 +107,16 @@ func (q *querier) run(req *wire.Request, budget command.Budget) {
 		q.replies = append(q.replies, reply)
 	}
 }
+
+// Reach implements command.Guard.
+func (q *querier) Reach(key []byte) {
+	if !q.view.Reach(key) {
+		q.runner.Stop()
+	}
+}
+
+// UseTime implements command.Guard. A read checks the time of its rows afterwards (R5).
+func (*querier) UseTime(bool) {}
 
 // answer returns a reply in the view's arena. It caches one that rests on one version of one collection, since copying that is far quicker than wording it.
 func (q *querier) answer(key []byte, query shard.Command) []byte {

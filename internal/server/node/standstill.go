@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -24,7 +25,7 @@ func (r *reads) StandsStill(id shard.ID, s *replica.Standstill) {
 
 // spares reports that the inherited writes cannot change a read's answer.
 func spares(s *replica.Standstill, req *wire.Request) bool {
-	return req.Verb == wire.Get && !slices.ContainsFunc(req.Keys, s.Changed.HasKey) ||
+	return req.Verb == wire.Get && !slices.ContainsFunc(req.Keys, s.Changed.HasKey) && !slices.ContainsFunc(req.Queries, command.IsScript) ||
 		req.Verb == wire.Scan && len(req.Range.Prefix) > 0 && !s.Changed.HasTag(shard.Tag(req.Range.Prefix))
 }
 

@@ -15,12 +15,15 @@ import (
 
 var keySpans = [...]keySpan{
 	command.OneKey: oneKey, command.TwoKeys: {1, 2, 1}, command.OnlyKeys: allKeys, command.KeyPairs: {1, -1, 2},
-	command.CountedKeys: {2, 2, 1}, command.OneAndCountedKeys: oneKey,
+	command.CountedKeys: {2, 2, 1}, command.OneAndCountedKeys: oneKey, command.ScriptKeys: {3, 3, 1},
 }
 
 func keyCommands() (table []handler) {
 	for i := range command.Commands {
 		row := &command.Commands[i]
+		if row.RunsScript() {
+			continue // See scripts.go.
+		}
 		cmd := handler{name: row.Name, arity: row.Arity, needs: auth.ReadOnly, keys: keySpans[row.Keys], onKeys: row}
 		if row.Has(command.Writes) {
 			cmd.needs = auth.ReadWrite
@@ -40,6 +43,8 @@ func keyCommands() (table []handler) {
 func (c *conn) startCall(cmd *handler, a args) {
 	if s, bad := c.stepOf(cmd, a.clone()); bad != nil {
 		c.fail(bad)
+	} else if len(s.keys)+len(s.ops) == 0 {
+		c.replyInTurn(func(o *output) { s.reply(o, nil) })
 	} else {
 		c.startStep(&s)
 	}
@@ -48,7 +53,7 @@ func (c *conn) startCall(cmd *handler, a args) {
 // stepOf takes a command that hasStep, and keeps its words.
 func (c *conn) stepOf(cmd *handler, a args) (step, *wire.Refusal) {
 	if cmd.onKeys == nil {
-		return cmd.plan(a)
+		return cmd.plan(c, a)
 	}
 	call, bad := cmd.onKeys.Split(a[1:])
 	switch {
@@ -189,7 +194,7 @@ var missing = map[string]string{
 	"lists; a sorted set can keep items in order": "lpush rpush lpushx rpushx lpop rpop lmpop blpop brpop blmpop llen lrange lindex linsert " +
 		"lset lrem ltrim lpos lmove blmove rpoplpush brpoplpush",
 	"streams; CS.CHANGES follows a tag's writes": "xadd xread xreadgroup xrange xrevrange xlen xdel xtrim xack xgroup xpending xclaim xautoclaim xinfo xsetid",
-	"scripts; use MULTI, WATCH or CS.BATCH":      "eval evalsha eval_ro evalsha_ro script function fcall_ro",
+	"functions; use EVAL":                        "function fcall_ro",
 	"commands that block":                        "bzpopmin bzpopmax bzmpop",
 	"lifetimes for single fields": "hexpire hpexpire hexpireat hpexpireat httl hpttl hexpiretime hpexpiretime hpersist " +
 		"hgetex hsetex",

@@ -77,7 +77,7 @@ func newHub(b *backend, memory int64) *pubsub.Hub {
 }
 
 // planPublish answers with this server's subscribers, as a node of a Redis Cluster does.
-func (k channelKind) planPublish(a args) (step, *wire.Refusal) {
+func (k channelKind) planPublish(_ *conn, a args) (step, *wire.Refusal) {
 	op := shard.Message{Channel: a[1], Sharded: k == shardedChannels, Payload: a[2]}.Op()
 	return step{ops: []shard.Op{op}, reply: func(o *output, r *result) { o.Integer(int64(o.hub.Subscribers(k.channel(a[1]), r.position))) }}, nil
 }

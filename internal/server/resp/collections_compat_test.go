@@ -76,10 +76,12 @@ func newCollectionDraw(seed uint64) *collectionDraw {
 		"ranging":   "||WITHSCORES|WITHSCORES|REV|LIMIT 1 3|LIMIT 0 -1|LIMIT 2 0|LIMIT x 1|BAD",
 		"scanning":  "|MATCH *|MATCH [a-e]*|MATCH ?|NOVALUES|COUNT 0|BAD",
 		"combining": "||WITHSCORES|WITHSCORES|WEIGHTS 2 -1|WEIGHTS 0.5 3|WEIGHTS 1 x|AGGREGATE MIN|AGGREGATE max|AGGREGATE BAD",
-		"o":         "NX|XX|KEEPTTL",
-		"t":         "8000000000|9000000000",
-		"f":         "NX|XX|GT|LT",
-		"form":      strings.Repeat(strings.Join([]string{hashForms, setForms, sortedForms, otherForms, ""}, "|"), 3) + drasticForms,
+		"eval": `EVAL "return redis.pcall(unpack(ARGV))"|EVAL "return {pcall(redis.call,unpack(ARGV))}"|EVAL_RO "return redis.call(unpack(ARGV))"|` +
+			`EVAL "redis.setresp(3) return redis.call(unpack(ARGV))"`,
+		"o":    "NX|XX|KEEPTTL",
+		"t":    "8000000000|9000000000",
+		"f":    "NX|XX|GT|LT",
+		"form": strings.Repeat(strings.Join([]string{hashForms, setForms, sortedForms, otherForms, ""}, "|"), 3) + drasticForms,
 	} {
 		d.choices[word] = strings.Split(choices, "|")
 	}
@@ -101,6 +103,9 @@ func (d *collectionDraw) batch(n int) (commands []string, unordered []bool) {
 		words := strings.Fields(form)
 		for i := range words {
 			words[i] = d.pick(words[i])
+		}
+		if len(words) > 1 && words[0] != "WATCH" && d.IntN(6) == 0 {
+			words = slices.Insert(words, 0, d.pick("eval"), "1", d.pick("k"))
 		}
 		commands, unordered = append(commands, strings.Join(words, " ")), append(unordered, loose)
 		return loose

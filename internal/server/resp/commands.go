@@ -39,10 +39,10 @@ type handler struct {
 	keyless bool
 
 	// The first of these that is set runs the command. MULTI never uses start.
-	start  func(*conn, args)                // Answers in its turn by itself, perhaps through the flow.
-	onKeys *command.Command                 // Its row in the engine's table.
-	plan   func(args) (step, *wire.Refusal) // It may keep the words.
-	run    func(*conn, args)                // Runs once all earlier commands are answered.
+	start  func(*conn, args)                       // Answers in its turn by itself, perhaps through the flow.
+	onKeys *command.Command                        // Its row in the engine's table.
+	plan   func(*conn, args) (step, *wire.Refusal) // It may keep the words.
+	run    func(*conn, args)                       // Runs once all earlier commands are answered.
 
 	hold holder // Set if it only reads, so that a turn can answer it.
 }
@@ -64,7 +64,7 @@ func lookUp(name []byte) *handler {
 }
 
 func init() {
-	for _, cmd := range slices.Concat(keyCommands(), positionCommands(), connectionCommands(), keyspaceCommands(), channelCommands()) {
+	for _, cmd := range slices.Concat(keyCommands(), positionCommands(), connectionCommands(), keyspaceCommands(), channelCommands(), scriptCommands()) {
 		commands[cmd.name] = &cmd
 	}
 	for _, cmd := range slices.Concat(connectionCommands(), channelCommands()) {

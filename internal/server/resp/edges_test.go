@@ -25,47 +25,50 @@ import (
 // edgeForms has the arguments of each command that a server does more with than pass it on. Package command draws the others.
 // A word in capitals is drawn from edgeWords, the words between brackets are repeated, and a bar parts two forms.
 var edgeForms = map[string]string{
-	"quit reset readonly readwrite role asking multi exec discard unwatch dbsize cs.homes": "",
-	"get strlen type ttl pttl expiretime pexpiretime getdel incr decr persist":             "KEY",
-	"mget exists del unlink watch cs.token":                                                "[ KEY ]",
-	"subscribe ssubscribe psubscribe unsubscribe sunsubscribe punsubscribe":                "[ KEY ]",
+	"quit reset readonly readwrite role asking multi exec discard unwatch dbsize cs.homes time": "",
+	"get strlen type ttl pttl expiretime pexpiretime getdel incr decr persist":                  "KEY",
+	"mget exists del unlink watch cs.token":                                                     "[ KEY ]",
+	"subscribe ssubscribe psubscribe unsubscribe sunsubscribe punsubscribe":                     "[ KEY ]",
 
 	"expire pexpire expireat pexpireat incrby decrby cs.incrby": "KEY COUNT",
 	"setnx getset publish spublish":                             "KEY VALUE",
 	"ping echo auth":                                            "VALUE",
 
-	"set":          "KEY VALUE | KEY VALUE get px COUNT | KEY VALUE [ nx ]",
-	"setex psetex": "KEY COUNT VALUE",
-	"getex":        "KEY exat COUNT | KEY persist",
-	"mset":         "[ KEY VALUE ]",
-	"scan":         "0 match PATTERN count COUNT | COUNT | 0 [ match PATTERN ]",
-	"cs.get":       "KEY maxage COUNT | KEY after COUNT",
-	"cs.mget":      "REPEATS [ KEY ]",
-	"cs.scan":      "TAG limit COUNT | TAG from KEY rev",
-	"cs.changes":   "tag TAG after COUNT | shard COUNT after 0",
-	"cs.set":       "KEY VALUE ex COUNT | KEY VALUE ifversion COUNT id VALUE",
-	"cs.del":       "KEY | KEY id VALUE",
-	"cs.expire":    "KEY pxat COUNT",
-	"cs.deltag":    "TAG",
-	"cs.batch":     "[ set KEY VALUE ] | [ incrby KEY COUNT ] | [ deltag TAG ] | [ check KEY ifversion COUNT ]",
-	"fcall":        "cs.set 1 {t}1 {t}1 VALUE | VALUE COUNT [ KEY ]",
-	"cs.read":      "{t}h do hmget {t}h [ KEY ]",
-	"cs.write":     "{t}h do hset {t}h [ KEY VALUE ]",
-	"cs.resume":    "VALUE",
-	"cs.tag":       "VALUE VALUE",
-	"cs.order":     "VALUE | shard",
-	"hello":        "COUNT | 3 [ setname VALUE ] | 3 [ auth VALUE VALUE ]",
-	"select":       "COUNT | 0",
-	"client":       "setname VALUE | setinfo lib-name VALUE | list id [ COUNT ] | kill [ addr VALUE ] | VALUE",
-	"config":       "get [ PATTERN ] | set VALUE COUNT",
-	"info":         "[ VALUE ] | [ all ]",
-	"slowlog":      "get COUNT | VALUE",
-	"command":      "info [ VALUE ] | info [ cs.batch ]",
-	"cluster":      "keyslot VALUE | VALUE",
+	"eval eval_ro":       "return(1) 1 KEY [ VALUE ] | VALUE COUNT [ KEY ] | return(1) 0",
+	"evalsha evalsha_ro": "VALUE COUNT [ KEY ]",
+	"script":             "load VALUE | exists [ VALUE ] | flush",
+	"set":                "KEY VALUE | KEY VALUE get px COUNT | KEY VALUE [ nx ]",
+	"setex psetex":       "KEY COUNT VALUE",
+	"getex":              "KEY exat COUNT | KEY persist",
+	"mset":               "[ KEY VALUE ]",
+	"scan":               "0 match PATTERN count COUNT | COUNT | 0 [ match PATTERN ]",
+	"cs.get":             "KEY maxage COUNT | KEY after COUNT",
+	"cs.mget":            "REPEATS [ KEY ]",
+	"cs.scan":            "TAG limit COUNT | TAG from KEY rev",
+	"cs.changes":         "tag TAG after COUNT | shard COUNT after 0",
+	"cs.set":             "KEY VALUE ex COUNT | KEY VALUE ifversion COUNT id VALUE",
+	"cs.del":             "KEY | KEY id VALUE",
+	"cs.expire":          "KEY pxat COUNT",
+	"cs.deltag":          "TAG",
+	"cs.batch":           "[ set KEY VALUE ] | [ incrby KEY COUNT ] | [ deltag TAG ] | [ check KEY ifversion COUNT ]",
+	"fcall":              "cs.set 1 {t}1 {t}1 VALUE | VALUE COUNT [ KEY ]",
+	"cs.read":            "{t}h do hmget {t}h [ KEY ]",
+	"cs.write":           "{t}h do hset {t}h [ KEY VALUE ]",
+	"cs.resume":          "VALUE",
+	"cs.tag":             "VALUE VALUE",
+	"cs.order":           "VALUE | shard",
+	"hello":              "COUNT | 3 [ setname VALUE ] | 3 [ auth VALUE VALUE ]",
+	"select":             "COUNT | 0",
+	"client":             "setname VALUE | setinfo lib-name VALUE | list id [ COUNT ] | kill [ addr VALUE ] | VALUE",
+	"config":             "get [ PATTERN ] | set VALUE COUNT",
+	"info":               "[ VALUE ] | [ all ]",
+	"slowlog":            "get COUNT | VALUE",
+	"command":            "info [ VALUE ] | info [ cs.batch ]",
+	"cluster":            "keyslot VALUE | VALUE",
 }
 
 // neverServed has the commands that only get errors from edgeCluster's server, or for these words.
-var neverServed = []string{"psubscribe", "exec", "discard", "cluster", "cs.tag", "cs.resume"}
+var neverServed = []string{"psubscribe", "exec", "discard", "cluster", "cs.tag", "cs.resume", "evalsha", "evalsha_ro"}
 
 // edgeWords has the words at and around the limits. A # stands for the repetition.
 var edgeWords = map[string][]string{
@@ -173,7 +176,7 @@ func (e *edgeCluster) within(t *testing.T, gateway bool, replies *bytes.Buffer, 
 	for _, command := range append(commands, []string{"quit"}) {
 		input, words = append(input, encode(command...)...), words+len(command)
 	}
-	server, addr := e.serve(t, Options{Local: e, Router: e, Gateway: gateway, Timeout: time.Minute})
+	server, addr := e.serve(t, Options{Local: e, Router: e, Gateway: gateway, Timeout: time.Minute, Level: func() shard.Level { return shard.NewestLevel }})
 	defer server.Close()
 	c, sent := dial(t, addr), make(chan error, 1)
 	defer c.Close()

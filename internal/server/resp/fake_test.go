@@ -13,6 +13,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
+	"github.com/cascade-kv/cascade/internal/server/script"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -148,6 +149,11 @@ type fakeLog struct {
 func (l fakeLog) Row(key []byte) shard.Row              { return l.rows[string(key)] }
 func (fakeLog) DeletedFrom([]byte, shard.Position) bool { return false }
 
+func (fakeLog) Reach([]byte) {}
+func (fakeLog) UseTime(bool) {}
+
+var fakeScripting = command.Scripting{Interpreter: script.New(shard.MaxBatchBytes, shard.MaxBatchBytes), Guard: fakeLog{}, Shards: testShards}
+
 func (f *fakeCluster) commitOne(req *wire.Request) wire.Response {
 	if receipt, repeated := f.receipts[req.Write.ID]; repeated {
 		return wire.Response{Position: receipt.Position, Outcome: command.Repeated(req.Write.Ops, receipt.Outcome)}
@@ -164,7 +170,7 @@ func (f *fakeCluster) commitOne(req *wire.Request) wire.Response {
 		}
 		return wire.Response{Position: last.Position, Outcome: shard.AnswerWith(found).Pack()}
 	}
-	effects, outcome := new(command.Scratch).Evaluate(req.Write.Ops, fakeLog{rows: f.rows}, last.Position+1, walltime.Exactly(clock.Wall()))
+	effects, outcome := (&command.Scratch{Scripting: fakeScripting}).Evaluate(req.Write.Ops, fakeLog{rows: f.rows}, last.Position+1, walltime.Exactly(clock.Wall()))
 	if outcome.Failure != shard.NoFailure && !req.Write.Repeat {
 		return wire.Response{Position: last.Position, Outcome: outcome.Pack()}
 	}
@@ -201,6 +207,13 @@ func (f *fakeCluster) read(req *wire.Request, out *wire.Response) {
 		}
 		if size > shard.MaxBatchBytes {
 			out.Refusal = *wire.Refuse(wire.TooLarge, "too many bytes")
+		}
+		for i, query := range req.Queries {
+			if len(query) > 0 {
+				runner := command.Runner{Scripting: fakeScripting}
+				runner.Begin(command.ReadBudget())
+				out.Rows[i].Value, _ = runner.Query(fakeLog{rows: f.rows}, req.Keys[i], query)
+			}
 		}
 	}
 }

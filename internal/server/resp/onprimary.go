@@ -63,9 +63,23 @@ func (t *transaction) deal(whole *result, ops []shard.Op, spared fetched) {
 	}
 }
 
+// gatherScripts moves the scripts without keys to the transaction's shard.
+func (t *transaction) gatherScripts(shards int) {
+	var home []byte
+	for i := range t.steps {
+		if s := &t.steps[i]; s.anywhere {
+			if home == nil {
+				home = shard.KeyIn(t.shard, shards)
+			}
+			s.moveTo(home)
+		}
+	}
+}
+
 // job returns what runs the transaction. One that needs nothing but its write can share an entry like any other.
 func (t *transaction) job(b *backend) *job {
 	t.results = make([]result, len(t.steps))
+	t.gatherScripts(b.shards)
 	j := &job{kind: atomicSteps, shard: t.shard, transaction: t, step: step{reply: t.reply}}
 	t.findFetches()
 	if !t.changes() {

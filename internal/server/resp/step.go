@@ -17,6 +17,10 @@ type step struct {
 	// queries is nil, or has the one command that reads the keys. Its reply is the value of the first row.
 	queries []shard.Command
 	reply   func(*output, *result)
+	// anywhere marks a script without keys, which a transaction may move to its own shard.
+	anywhere bool
+	// sourceBytes is the size of a script that the client has named by its digest.
+	sourceBytes int
 
 	// These come from a command.Plan. If planned is set, it takes the place of reply.
 	planned     func(*command.Writer, command.Found)

@@ -26,6 +26,7 @@ type View struct {
 	pin      *pin
 	err      error
 	next     int // Where Row starts to search.
+	reach    reach
 
 	page []shard.Row
 	key  []byte
@@ -34,8 +35,8 @@ type View struct {
 // errMoved ends the try that has no pin.
 var errMoved = errors.New("the collection has changed")
 
-// Read is Get, and lets read look at the same position through v. It may call read again, and only the last call counts.
-func (s *Store) Read(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena, v *View, read func()) ([]shard.Row, shard.Position, error) {
+// readOnce is Read for the keys that are known so far.
+func (s *Store) readOnce(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena, v *View, read func()) ([]shard.Row, shard.Position, error) {
 	first := len(rows)
 	v.store, v.sh, v.arena, v.next = s, s.shard(id), arena, 0
 	v.newest = cacheSpace(s.spaces.Load())
@@ -47,10 +48,12 @@ func (s *Store) Read(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena,
 	}
 	if v.err == errMoved { //nolint:errorlint // It is never wrapped.
 		if v.err = v.setPin(); v.err == nil {
+			v.reach.missed = false
 			read()
 		}
 		v.dropPin()
 	}
+	rows = append(rows[:first], v.heads...)
 	if v.arena, v.heads = nil, nil; v.err != nil {
 		return rows[:first], 0, v.err
 	}
@@ -59,6 +62,9 @@ func (s *Store) Read(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena,
 
 // Row returns the row of one of the view's keys. They are mostly asked for in order.
 func (v *View) Row(key []byte) shard.Row {
+	if place, indexed := v.reach.places[string(key)]; indexed {
+		return v.heads[place]
+	}
 	for range v.heads {
 		if row := &v.heads[v.next]; bytes.Equal(row.Key, key) {
 			return *row

@@ -88,6 +88,7 @@ func (r *Recorder) launchThroughGateways(ctx context.Context, launch func(func(a
 	for range transactors {
 		through(func(a actor) { a.keepTransacting(ctx) })
 	}
+	through(func(a actor) { a.keepScripting(ctx) })
 }
 
 // runGatewayClient runs a session that carries no position. It moves to another gateway by reconnecting, or

@@ -199,6 +199,9 @@ func (r *Recorder) Load(ctx context.Context, stop <-chan struct{}) {
 	for _, own := range r.crowd {
 		launch(func(a actor) { a.runInCrowd(ctx, own) })
 	}
+	for range scripters {
+		launch(func(a actor) { a.keepScripting(ctx) })
+	}
 	near := r.spread()
 	for i := range clusterClients {
 		launch(func(a actor) { a.runClusterClient(ctx, near[i%len(near)].Region) })

@@ -21,9 +21,10 @@ type respDriver struct {
 	// clusterAddr, if set, is the one address that it uses, as part of a cluster client.
 	clusterAddr string
 
-	readOnly bool          // Its connections send READONLY.
-	pooled   bool          // It shares a session with every other connection to its gateway.
-	plainAge time.Duration // What the present connection promises of plain reads.
+	readOnly  bool // Its connections send READONLY.
+	pooled    bool // It shares a session with every other connection to its gateway.
+	multiGets int
+	plainAge  time.Duration // What the present connection promises of plain reads.
 }
 
 func (d *respDriver) connect(ctx context.Context) error {
@@ -187,7 +188,7 @@ func (d *respDriver) fillAt(op *history.Op, i int, r reply) error {
 }
 
 func (d *respDriver) multiGet(ctx context.Context, op *history.Op) error {
-	r, err := d.call(ctx, op, strings.Repeat("$", len(op.Items)), append([]string{"MGET"}, d.keys(op)...)...)
+	r, err := d.readMany(ctx, op, strings.Repeat("$", len(op.Items)))
 	op.MaxAge = d.plainAge
 	for i := 0; i < len(op.Items) && err == nil; i++ {
 		d.fill(op, i, r.list[i], 0)

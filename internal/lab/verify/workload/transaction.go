@@ -38,11 +38,6 @@ func (a actor) keepTransacting(ctx context.Context) {
 func (d *respDriver) transact(ctx context.Context, op *history.Op, watch bool) error {
 	counter := d.Key(op.Tag, history.CounterSlot)
 	body, shape := [][]string{{"GET", counter}, d.withValue("SET", op), {"INCR", counter}}, "$+:"
-	expect := func(r reply) {
-		item := saw(counter, history.CounterSlot, r.text, r.kind != 0, 0)
-		item.Action = history.Expected
-		op.Items = slices.Insert(op.Items, 0, item)
-	}
 	if watch {
 		replies, err := d.all(ctx, []string{"WATCH", counter}, body[0])
 		if errors.Is(err, errMalformed) {
@@ -51,7 +46,7 @@ func (d *respDriver) transact(ctx context.Context, op *history.Op, watch bool) e
 		if err != nil {
 			return fmt.Errorf("%w: no write was sent: %s", cascade.ErrUnavailable, err.Error())
 		}
-		expect(replies[1])
+		d.expectCounter(op, replies[1])
 		body, shape = body[1:], shape[1:]
 	}
 	replies, err := d.all(ctx, slices.Concat([][]string{{"MULTI"}}, body, [][]string{{"EXEC"}})...)
@@ -65,10 +60,17 @@ func (d *respDriver) transact(ctx context.Context, op *history.Op, watch bool) e
 		return malformed("EXEC did not get a reply shaped %q", shape)
 	default:
 		if op.Items[len(op.Items)-1].Value = history.Value(exec.list[len(body)-1].number); !watch {
-			expect(exec.list[0])
+			d.expectCounter(op, exec.list[0])
 		}
 		return nil
 	}
+}
+
+// expectCounter makes what was read of the counter an op's condition.
+func (d *respDriver) expectCounter(op *history.Op, r reply) {
+	item := saw(d.Key(op.Tag, history.CounterSlot), history.CounterSlot, r.text, r.kind != 0, 0)
+	item.Action = history.Expected
+	op.Items = slices.Insert(op.Items, 0, item)
 }
 
 // all sends the commands at once, and fails if any of them does.

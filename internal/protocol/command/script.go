@@ -1,0 +1,245 @@
+package command
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// This file has EVAL and EVAL_RO. Their arguments are the source, the number of keys that the user has declared, and
+// ARGV. A script that declares none has one key all the same, which only says where it runs.
+
+// MaxScriptBytes bounds a source, which travels with each call.
+const MaxScriptBytes = 256 << 10
+
+// Interpreter runs scripts. Only servers link one.
+type Interpreter interface {
+	// Run writes one reply, unless the request has stopped.
+	Run(*Script)
+}
+
+// Guard hears of what a script is about to use, beyond what its request has shown. It may stop the request.
+type Guard interface {
+	// Reach comes before each use of a key that the script has not declared.
+	Reach(key []byte)
+	// UseTime comes before each use of the time of day.
+	UseTime(startsLife bool)
+}
+
+// Scripting is what a Runner needs for scripts. Without an Interpreter it refuses them.
+type Scripting struct {
+	Interpreter Interpreter
+	Guard       Guard
+	Shards      int
+}
+
+// Script is one run of a script.
+type Script struct {
+	Source          []byte
+	Keys, Arguments [][]byte
+	ReadOnly        bool // The interpreter may set it too.
+	Reply           *Writer
+
+	runner   *Runner
+	home     []byte // A key of its shard.
+	declared map[string]bool
+	clock    Clock // The runner's own.
+	now      shard.WallTime
+}
+
+func (c *Command) splitScript(words [][]byte) (Call, *wire.Refusal) {
+	source, rest := words[0], words[2:]
+	switch n, ok := ParseInteger(words[1]); {
+	case !ok:
+		return Call{}, ErrNotInteger
+	case n < 0:
+		return Call{}, invalid("Number of keys can't be negative")
+	case n > int64(len(rest)):
+		return Call{}, invalid("Number of keys can't be greater than number of args")
+	case len(source) > MaxScriptBytes:
+		return Call{}, ErrScriptSize(len(source))
+	case n == 0:
+		return Call{c, [][]byte{{}}, words}, nil
+	default:
+		return Call{c, rest[:n], slices.Concat(words[:2], rest[n:])}, nil
+	}
+}
+
+// ErrScriptSize refuses a source.
+func ErrScriptSize(bytes int) *wire.Refusal {
+	return wire.Refuse(wire.TooLarge, "a script has %d bytes; the limit is %d", bytes, MaxScriptBytes)
+}
+
+// RunsScript reports that the command may use keys which it does not name.
+func (c *Command) RunsScript() bool { return c != nil && c.Keys == ScriptKeys }
+
+// IsScript is RunsScript for an encoded command.
+func IsScript(command shard.Command) bool { return byName[string(command.Name())].RunsScript() }
+
+// NamesNoKey reports that the call's one key only says where it runs.
+func (c Call) NamesNoKey() bool { return c.RunsScript() && string(c.Arguments[1]) == "0" }
+
+// eval keeps the changes that a script has made before an error, as Redis does. So that error is its reply, and no refusal.
+func eval(r *Runner) *wire.Refusal {
+	switch {
+	case r.Scripting.Interpreter == nil:
+		return invalid("this server runs no scripts")
+	case len(r.args[0]) > MaxScriptBytes:
+		return ErrScriptSize(len(r.args[0]))
+	}
+	reply := r.out.Writer
+	s := &Script{
+		Source: r.args[0], Keys: r.keys, Arguments: r.args[2:], ReadOnly: r.command.Has(Reads), Reply: &reply,
+		runner: r, home: r.keys[0], clock: r.Clock,
+	}
+	if (Call{r.command, r.keys, r.args}).NamesNoKey() {
+		s.Keys = nil
+	}
+	r.Clock = s
+	r.Scripting.Interpreter.Run(s)
+	r.Clock, r.out.Writer, r.Varies = s.clock, reply, true
+	return nil
+}
+
+// Spend charges the script's own work, and reports whether it may go on.
+func (s *Script) Spend(visits int) bool { return s.runner.spend(visits) }
+
+// Stop ends the request, whose effects are then void.
+func (s *Script) Stop() { s.runner.Stop() }
+
+// Random returns a seed.
+func (s *Script) Random() uint64 { return s.runner.random.Uint64() }
+
+// Now implements Clock. All of a script runs at one moment.
+func (s *Script) Now() shard.WallTime {
+	s.runner.Scripting.Guard.UseTime(false)
+	if s.now == 0 {
+		s.now = s.clock.Now()
+	}
+	return s.now
+}
+
+var (
+	errNotInScript = invalid("Unknown command called from script")
+	errScriptArity = invalid("Wrong number of args calling command from script")
+	errScriptReads = invalid("Write commands are not allowed from read-only scripts.")
+)
+
+// MayCall says whether the script has the right to a command.
+func (s *Script) MayCall(name []byte) (allowed, known bool) {
+	c := s.named(name)
+	return c != nil && !(s.ReadOnly && c.Has(Writes)), c != nil
+}
+
+func (*Script) named(name []byte) *Command {
+	if c := Named(name); c != nil && !c.RunsScript() {
+		return c
+	}
+	if i := slices.IndexFunc(onlyInScripts, func(c Command) bool { return Is(name, c.Name) }); i >= 0 {
+		return &onlyInScripts[i]
+	}
+	return nil
+}
+
+// Call runs a command, and returns its reply or its error in RESP. That is the caller's own, and nil once the request
+// has stopped. The words must never change.
+func (s *Script) Call(words [][]byte, dialect shard.Dialect) []byte {
+	var reply []byte
+	call, bad := s.admit(words)
+	if bad == nil {
+		reply, bad = s.runner.Nest(call, dialect)
+	}
+	switch {
+	case !s.runner.spend(0):
+		return nil
+	case bad != nil:
+		var o Writer
+		o.Failure(bad.Error())
+		return o.Buf
+	}
+	return reply
+}
+
+// admit checks what a server checks of a client's own command.
+func (s *Script) admit(words [][]byte) (Call, *wire.Refusal) {
+	c := s.named(words[0])
+	switch {
+	case c == nil:
+		return Call{}, errNotInScript
+	case !c.takes(len(words)):
+		return Call{}, errScriptArity
+	case s.ReadOnly && c.Has(Writes):
+		return Call{}, errScriptReads
+	}
+	call, bad := c.Split(words[1:])
+	for i := 0; bad == nil && i < len(call.Keys) && s.runner.spend(min(i, 1)); i++ {
+		bad = s.admitKey(c, call.Keys[i])
+	}
+	if bad == nil && call.maySetLifetime() {
+		s.runner.Scripting.Guard.UseTime(true)
+	}
+	return call, bad
+}
+
+func (s *Script) admitKey(c *Command, key []byte) *wire.Refusal {
+	shards := s.runner.Scripting.Shards
+	switch {
+	case s.declares(key) && !shard.Reserved(key):
+		return nil
+	case len(key) > shard.MaxKeyBytes:
+		return wire.ErrKeySize(len(key))
+	case shard.Reserved(key):
+		return wire.ErrReserved
+	case len(s.Keys) == 0 && shards > 1:
+		return invalid("the script has declared no key, so it has no shard in which to find %.*q; pass its keys in KEYS", MaxQuotedBytes, key)
+	case shard.Of(key, shards) != shard.Of(s.home, shards):
+		return invalid("the script's keys are in another shard than %.*q; give them all a common {tag}", MaxQuotedBytes, key)
+	case !c.Has(namesChannel):
+		s.runner.Scripting.Guard.Reach(key)
+	}
+	return nil
+}
+
+func (s *Script) declares(key []byte) bool {
+	const searched = 16
+	if len(s.Keys) <= searched {
+		return slices.ContainsFunc(s.Keys, func(declared []byte) bool { return bytes.Equal(declared, key) })
+	}
+	if s.declared == nil {
+		s.declared = make(map[string]bool, len(s.Keys))
+		for _, declared := range s.Keys {
+			s.declared[string(declared)] = true
+		}
+	}
+	return s.declared[string(key)]
+}
+
+// onlyInScripts has the commands that a server answers by itself when a client sends them.
+var onlyInScripts = []Command{
+	{"publish", 3, OneKey, shard.Level5, Writes | namesChannel, publish(false)},
+	{"spublish", 3, OneKey, shard.Level5, Writes | namesChannel, publish(true)},
+	{"ping", -1, noKeys, shard.Level5, Reads, action(echo)},
+	{"echo", 2, noKeys, shard.Level5, Reads, action(echo)},
+}
+
+// publish replies 0, since a primary knows of no subscribers.
+func publish(sharded bool) planner {
+	return func(c Call) (Plan, *wire.Refusal) {
+		message := shard.Message{Channel: c.Keys[0], Sharded: sharded, Payload: c.Arguments[0]}
+		return Plan{Ops: []shard.Op{message.Op()}, Reply: func(o *Writer, _ Found) { o.Integer(0) }}, nil
+	}
+}
+
+func echo(r *Runner) *wire.Refusal {
+	switch len(r.args) {
+	case 0:
+		r.out.Status("PONG")
+	case 1:
+		r.out.Bulk(r.args[0])
+	default:
+		return ErrArity(r.command.Name)
+	}
+	return nil
+}
