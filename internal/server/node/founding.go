@@ -11,7 +11,7 @@ import (
 
 // opposeSecondCluster makes the node's cluster known to a store that has founded another in its place.
 func (n *node) opposeSecondCluster(ctx context.Context) {
-	for reported := false; clock.Sleep(ctx, maxRetry) == nil; {
+	for reported := false; clock.Doze(ctx, maxRetry, maxRetry*5/4) == nil; {
 		switch displaced := strings.Contains(n.storeStatus().Trouble, control.ErrWrongCluster.Error()); {
 		case !displaced:
 			reported = false

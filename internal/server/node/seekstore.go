@@ -30,7 +30,7 @@ func (n *node) saveLearnedAddrs(learned control.Learned) {
 // seekStore asks a shard's other nodes where the control store is, until ctx ends. If all its
 // members have moved, a node that has been started with their new addresses knows.
 func (n *node) seekStore(ctx context.Context) {
-	for clock.Sleep(ctx, seekEvery) == nil {
+	for clock.Doze(ctx, seekEvery, seekEvery*5/4) == nil {
 		if _, cut := n.store.Unreached(); !cut {
 			continue
 		}

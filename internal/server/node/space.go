@@ -84,7 +84,7 @@ func (n *node) logDisk(disk wire.DiskStatus) {
 
 // reclaimSpace makes deletes count while the disk is full.
 func (n *node) reclaimSpace(ctx context.Context) {
-	for clock.Sleep(ctx, reclaimEvery) == nil {
+	for clock.Doze(ctx, reclaimEvery, reclaimEvery*5/4) == nil {
 		if n.disk().Space == wire.Ample {
 			continue
 		}

@@ -30,6 +30,7 @@ func newStepTimer(step func()) *stepTimer {
 func (t *stepTimer) woke(lateBy time.Duration) { t.late, t.alarmAt = lateBy > lateWake, 0 }
 
 func (t *stepTimer) set(until, now shard.Instant) {
+	clock.Stir(now) // Each tick comes this way, and the node's chores share its wake-up.
 	if t.late || until.Sub(now) < longSleep {
 		t.timer.Reset(until.Sub(now))
 	} else if t.timer.Stop(); until != t.alarmAt {

@@ -22,7 +22,7 @@ type pauses struct {
 
 // watch also keeps the dates of input near, if clients use TLS.
 func (p *pauses) watch(ctx context.Context, secure bool) {
-	for clock.Sleep(ctx, pulsePeriod) == nil {
+	for clock.Doze(ctx, pulsePeriod*3/4, pulsePeriod*11/10) == nil {
 		if p.beat(); secure {
 			poll.Sweep()
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -95,8 +96,11 @@ type Needs struct {
 // Watch reports the disk's status now and then, and soon after it may have changed,
 // until ctx ends.
 func (v *Volume) Watch(ctx context.Context, needs func() Needs, report func(wire.DiskStatus)) {
-	ticker := time.NewTicker(pollEvery)
-	defer ticker.Stop()
+	go func() {
+		for clock.Doze(ctx, pollEvery*3/4, pollEvery) == nil {
+			v.wake()
+		}
+	}()
 	for space := wire.Ample; ; {
 		status := v.look(needs(), space)
 		space = status.Space
@@ -104,7 +108,6 @@ func (v *Volume) Watch(ctx context.Context, needs func() Needs, report func(wire
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
 		case <-v.changed:
 		}
 	}

@@ -90,6 +90,12 @@ func (c *clock) now() shard.Instant {
 	return shard.Instant(origin + max(awake, cal.at) + cal.offset - cal.lost)
 }
 
+// virtual reports that the caller is in the virtual time of testing/synctest.
+func (c *clock) virtual() bool {
+	awake, _ := c.cheap()
+	return awake < 0
+}
+
 func (c *clock) wallLead() time.Duration {
 	cal := c.last.Load()
 	if c.wallStops.Load() {

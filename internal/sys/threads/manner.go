@@ -56,7 +56,7 @@ type sharing struct {
 
 // review takes how long the process has lived and run.
 func (s *sharing) review(lived, ran time.Duration) {
-	const worthALook = 15 * time.Millisecond // Of work. A look takes about a fiftieth of that.
+	const worthALook = 40 * time.Millisecond // Of work. A look takes about a fiftieth of that.
 	if s.judged.lived != 0 && lived-s.judged.lived < s.manner.lasts() || ran-s.judged.ran < worthALook {
 		return
 	}

@@ -42,9 +42,10 @@ func hasUsualPolicy() bool {
 
 // queued returns how long the process's living threads have waited for a processor.
 func queued() (sum time.Duration) {
+	var buf [128]byte
 	tasks, _ := os.ReadDir(tasksFolder)
 	for _, task := range tasks {
-		text, _ := os.ReadFile(tasksFolder + task.Name() + "/schedstat")
+		text := readProcFile(tasksFolder+task.Name()+"/schedstat", buf[:])
 		if fields := strings.Fields(string(text)); len(fields) > 1 {
 			waited, _ := strconv.ParseInt(fields[1], 10, 64)
 			sum += time.Duration(waited)

@@ -11,3 +11,5 @@ func hasUsualPolicy() bool { return false }
 func queued() time.Duration { return 0 }
 
 func allowedProcessors() []int64 { return nil }
+
+func readProcFile(string, []byte) []byte { return nil }

@@ -27,6 +27,9 @@ const (
 	// linger is how long a processor outlives the wait that it stood in for. Each
 	// change stops the world, and a member of a sync set waits every few milliseconds.
 	linger = 10 * time.Millisecond
+	// A change that takes slowChange shows a full machine. The number then stays steady for at least steadyFor.
+	slowChange = 5 * time.Millisecond
+	steadyFor  = 10 * time.Second
 )
 
 // Governor sets GOMAXPROCS for the whole process. A nil Governor does nothing.
@@ -41,6 +44,15 @@ type Governor struct {
 	calm    int
 	peak    int // The most that the load needed while calm.
 	set     func(int) int
+	current int
+	steady  steadiness
+}
+
+// steadiness is for a full machine. Each change stops the world until every thread has had a processor, which
+// has taken 280 ms there. So jobs and waits then change nothing, and only a lasting difference in the need does.
+type steadiness struct {
+	until           time.Time
+	samples, wanted int // The second is the sum over the first.
 }
 
 // Govern starts a Governor that works until ctx ends. It returns nil if the
@@ -53,12 +65,11 @@ func Govern(ctx context.Context) *Governor {
 	}
 	go func() {
 		began, adapts, share := time.Now(), hasUsualPolicy(), new(sharing)
-		alarm := clock.NewAlarm()
-		defer alarm.Close()
-		for at, used := time.Now(), CPU(); ctx.Err() == nil; {
-			alarm.Set(sampleEvery)
-			alarm.Wait()
+		for at, used := time.Now(), CPU(); clock.Doze(ctx, sampleEvery*3/4, sampleEvery*5/4) == nil; {
 			now, usedNow := time.Now(), CPU()
+			if share.manner == inTurns {
+				g.holdSteady()
+			}
 			g.observe(float64(usedNow-used) / float64(now.Sub(at)))
 			if at, used = now, usedNow; adapts {
 				share.review(now.Sub(began), used)
@@ -69,7 +80,7 @@ func Govern(ctx context.Context) *Governor {
 }
 
 func newGovernor(most int, set func(int) int) *Governor {
-	g := &Governor{most: most, forLoad: most, set: set}
+	g := &Governor{most: most, forLoad: most, current: most, set: set}
 	g.retire = time.AfterFunc(linger, g.retireStandIns)
 	g.retire.Stop()
 	return g
@@ -85,8 +96,37 @@ func (g *Governor) observe(cores float64) {
 	need := min(max(1, int(math.Ceil((cores-float64(g.jobs))/fullShare))), g.most)
 	if g.calm, g.peak = g.calm+1, max(g.peak, need); need >= g.forLoad || g.calm >= calmSamples {
 		g.forLoad, g.calm, g.peak = g.peak, 0, 0
-		g.apply()
 	}
+	g.sampleNeed()
+	g.apply()
+}
+
+// holdSteady reports that the machine is full.
+func (g *Governor) holdSteady() {
+	if g == nil {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.steady.until = time.Now().Add(steadyFor)
+}
+
+// sampleNeed changes a steady number if the mean need of calmSamples is nearer to another.
+func (g *Governor) sampleNeed() {
+	const lastingDifference = 0.75
+	s := &g.steady
+	if time.Now().After(s.until) {
+		*s = steadiness{}
+		return
+	}
+	s.samples, s.wanted = s.samples+1, s.wanted+g.wanted()
+	if s.samples < calmSamples {
+		return
+	}
+	if mean := float64(s.wanted) / calmSamples; math.Abs(mean-float64(g.current)) >= lastingDifference {
+		g.change(int(math.Round(mean)))
+	}
+	s.samples, s.wanted = 0, 0
 }
 
 // Busy reports that a long job has begun, or with false that it has ended.
@@ -130,7 +170,22 @@ func (g *Governor) retireStandIns() {
 	g.apply()
 }
 
-func (g *Governor) apply() { g.set(min(g.forLoad+g.jobs+g.standIn, g.most)) }
+func (g *Governor) wanted() int { return min(g.forLoad+g.jobs+g.standIn, g.most) }
+
+func (g *Governor) apply() {
+	if g.steady.until.IsZero() && g.wanted() != g.current {
+		g.change(g.wanted())
+	}
+}
+
+func (g *Governor) change(to int) {
+	began := time.Now()
+	g.set(to)
+	g.current = to
+	if time.Since(began) >= slowChange {
+		g.steady.until = time.Now().Add(steadyFor)
+	}
+}
 
 // CPU returns the processor time that the process has used.
 func CPU() time.Duration {

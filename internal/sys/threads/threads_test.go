@@ -56,3 +56,40 @@ func TestWaitsForTheDiskShareOneProcessorUntilTheyPause(t *testing.T) {
 		}
 	})
 }
+
+func TestAFullMachineKeepsItsNumberOfProcessors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var changes []int
+		takes := 100 * time.Millisecond
+		g := newGovernor(8, func(n int) int { changes = append(changes, n); time.Sleep(takes); return n })
+		work := func(d time.Duration, cores float64) {
+			for range d / sampleEvery {
+				g.Busy(true)
+				g.Busy(false)
+				time.Sleep(sampleEvery)
+				g.observe(cores)
+			}
+		}
+		expect := func(when string, want ...int) {
+			t.Helper()
+			if !slices.Equal(changes, want) {
+				t.Fatalf("%s, processors went through %v, want %v", when, changes, want)
+			}
+			changes = nil
+		}
+		work(steadyFor/2, 0.1)
+		expect("after one slow change", 1)
+		takes = 0
+		for range 3 {
+			g.holdSteady()
+			work(steadyFor/2, 0.1)
+		}
+		expect("while threads wait for processors")
+		g.holdSteady()
+		work(steadyFor/2, 1)
+		expect("under a load that lasts", 3)
+		time.Sleep(steadyFor)
+		work(2*sampleEvery, 1)
+		expect("once the machine has room", 4, 3)
+	})
+}
