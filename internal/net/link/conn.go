@@ -71,6 +71,8 @@ type Conn struct {
 	arrivingAt atomic.Int64
 
 	serve    func() (more bool) // See Attend.
+	begin    func() (done bool) // See AttendAtOnce.
+	thick    bool               // The last read took more than a scrap holds.
 	deferred []func()
 
 	heldIn, heldOut holding // The reader's, and under mu.
@@ -117,6 +119,7 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 		if c.in, err = c.socket.readMore(c.in); err != nil {
 			return nil, c.explain(err)
 		}
+		c.thick = len(c.in) >= scrapBytes
 		if c.spareChunk(); cap(c.in) <= chunkBytes {
 			c.accountForInput(0)
 		}

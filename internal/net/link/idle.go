@@ -120,12 +120,17 @@ func (c *Conn) Attend(serve func() (more bool)) { c.serve = serve }
 // Defer is for Options.Client. Its calls run in reverse once the connection has been served.
 func (c *Conn) Defer(end func()) { c.deferred = append(c.deferred, end) }
 
+// AttendAtOnce adds a first stage to Attend, for a little input. It runs on the loop of package poll, and must not block. It takes
+// frames by FrameAtHand, and reports whether it has done all that they ask. If not, serve is called next, even with nothing to read.
+func (c *Conn) AttendAtOnce(begin func() (done bool)) { c.begin = begin }
+
 // attend follows Options.Client, and may return long before the connection ends.
 func (c *Conn) attend() {
-	var resume func()
+	var ready func()
+	parks := func() bool { return !c.midFrame() && c.makeRoom(0) && !c.takeOpened() && Notify(c.socket.Conn, ready) }
 	goOn := func(more bool) {
 		for ; more; more = c.serve() {
-			if !c.midFrame() && c.makeRoom(0) && !c.takeOpened() && Park(c.socket.Conn, resume) {
+			if parks() {
 				return
 			}
 		}
@@ -133,8 +138,40 @@ func (c *Conn) attend() {
 			end()
 		}
 	}
-	resume = func() { goOn(c.serve()) } // Park would take a system call to find the input that has resumed it.
+	resume := func() { goOn(c.serve()) } // Notify would take a system call to find the input that has resumed it.
+	ready = func() { poll.Go(resume) }
+	if bottom := c.socket.bottomUnderFaults(); c.begin != nil && bottom != nil && bottom.polled != nil {
+		bottom.polled.AllowAtOnce(func() {
+			if !c.readAtOnce(bottom) || !c.begin() || !parks() {
+				ready()
+			}
+		})
+	}
 	goOn(c.serve != nil)
+}
+
+// readAtOnce takes a little input of a connection that was parked, without waiting. It reports false if that is left to ReadFrame.
+func (c *Conn) readAtOnce(bottom *socket) bool {
+	if c.thick || c.socket.faulty != nil && c.socket.faulty.deaf() {
+		return false
+	}
+	var err error
+	bottom.impatient = true
+	c.in, err = c.socket.readMore(scraps.Get().(*scrap)[:0])
+	bottom.impatient = false
+	c.thick = len(c.in) == scrapBytes
+	return err == nil || errors.Is(err, errNothingYet) // An error that lasts is met again.
+}
+
+// FrameAtHand is ReadFrame for a frame that is Buffered, and has at most maxBytes. Otherwise it returns nil.
+func (c *Conn) FrameAtHand(maxBytes int) []byte {
+	size := c.nextSize()
+	if size > int64(lengthBytes+maxBytes) || !c.Buffered() {
+		return nil
+	}
+	frame := c.in[c.taken:][lengthBytes:size:size]
+	c.taken += int(size)
+	return frame
 }
 
 // takeOpened reports whether TLS held more behind a read that filled its buffer, as a greeting's does. If so it takes a byte.

@@ -82,8 +82,12 @@ func (s *socket) underFaults() net.Conn {
 }
 
 // bottom returns the socket that makes s's system calls, or nil if there is none.
-func (s *socket) bottom() *socket {
-	if secure, ok := s.Conn.(*secureConn); ok {
+func (s *socket) bottom() *socket { return s.bottomOf(s.Conn) }
+
+func (s *socket) bottomUnderFaults() *socket { return s.bottomOf(s.underFaults()) }
+
+func (s *socket) bottomOf(nc net.Conn) *socket {
+	if secure, ok := nc.(*secureConn); ok {
 		s = secure.records.socket
 	}
 	if s.raw == nil {

@@ -26,6 +26,7 @@ const (
 type loop struct {
 	brisk, thin, shutter, timer int
 
+	duty    duty
 	looking sync.RWMutex // Read-locked while events are in hand, for Sweep.
 
 	mu      sync.Mutex
@@ -45,14 +46,16 @@ func start() *loop {
 		return running
 	}
 	l := new(loop)
-	var errs [4]error
+	var errs [5]error
+	var watched int
 	l.brisk, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	l.thin, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	l.shutter, errs[2] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	l.timer, errs[3] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	watched, errs[4] = unix.FcntlInt(uintptr(l.brisk), unix.F_DUPFD_CLOEXEC, 0)
 	if errors.Join(errs[:]...) != nil || unix.SetNonblock(l.brisk, true) != nil || unix.SetNonblock(l.shutter, true) != nil ||
 		unix.EpollCtl(l.shutter, unix.EPOLL_CTL_ADD, l.thin, &unix.EpollEvent{Events: unix.EPOLLIN}) != nil {
-		for _, fd := range []int{l.brisk, l.thin, l.shutter, l.timer} {
+		for _, fd := range []int{l.brisk, l.thin, l.shutter, l.timer, watched} {
 			_ = unix.Close(fd) // One that was not opened is -1.
 		}
 		return nil
@@ -61,7 +64,7 @@ func start() *loop {
 	latecomers.Lock()
 	latecomers.loop, latecomers.set = l, l.brisk
 	latecomers.Unlock()
-	go l.watchBrisk()
+	go l.watchBrisk(watched)
 	go l.watchThin()
 	return l
 }
@@ -127,11 +130,6 @@ func mustWork(err error) {
 	}
 }
 
-func (l *loop) watchBrisk() {
-	w := watcher{loop: l, set: l.brisk}
-	mustWork(waitable(l.brisk).Read(func(uintptr) bool { w.look(); return false }))
-}
-
 func (l *loop) watchThin() {
 	w, shutter, timer := watcher{loop: l, set: l.thin}, waitable(l.shutter), waitable(l.timer)
 	for {
@@ -161,6 +159,8 @@ type watcher struct {
 	crowd  crowd
 	events [eventsAtOnce]unix.EpollEvent
 	ready  []func()
+	serves bool     // See duty.
+	kept   []func() // For serveAtOnce.
 }
 
 // latecomers is the watcher of lookAgain.
@@ -210,7 +210,7 @@ func (w *watcher) look() {
 		now := clock.Now()
 		for _, event := range w.events[:n] {
 			if s := w.find(event.Fd); s != nil {
-				w.notice(s, event.Events, now)
+				w.notice(s, event.Events, now, w.serves && n <= fewReady)
 			}
 		}
 		w.crowd.hear(int(n), now)
@@ -223,7 +223,7 @@ func (w *watcher) look() {
 	w.ready = w.ready[:0]
 }
 
-func (w *watcher) notice(s *Socket, events uint32, now shard.Instant) {
+func (w *watcher) notice(s *Socket, events uint32, now shard.Instant, atOnce bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ended = s.ended || events&endEvents != 0; events&(unix.EPOLLOUT|endEvents) != 0 {
@@ -237,9 +237,15 @@ func (w *watcher) notice(s *Socket, events uint32, now shard.Instant) {
 		w.move(s)
 	}
 	s.in.readySince, s.in.ready = s.in.since(), true
-	if s.in.wake(); s.resume != nil {
-		w.ready, s.resume = append(w.ready, s.resume), nil
+	s.in.wake()
+	switch {
+	case s.resume == nil:
+	case atOnce && s.atOnce != nil:
+		w.kept = append(w.kept, s.atOnce)
+	default:
+		w.ready = append(w.ready, s.resume)
 	}
+	s.resume = nil
 }
 
 // move puts an open socket in the set that its habit calls for. It needs the socket's lock.

@@ -20,6 +20,7 @@ type Socket struct {
 	pace          Pace
 	writing       sync.Mutex // Keeps the bytes of one Write together.
 	onStall       func()
+	atOnce        func()
 
 	mu      sync.Mutex
 	in, out direction
@@ -189,6 +190,10 @@ func (s *Socket) Write(p []byte) (written int, err error) {
 	}
 	return written, s.failure("write", os.NewSyscallError("write", err))
 }
+
+// AllowAtOnce lets the loop call serve on its own goroutine, in place of whatever Park or Notify was given. serve must
+// not block, and so leaves the rest to Go, or parks the Socket again. This must come before the first Park.
+func (s *Socket) AllowAtOnce(serve func()) { s.atOnce = serve }
 
 // OnStall has Write make a call whenever it is about to wait. It must come before any Write.
 func (s *Socket) OnStall(call func()) { s.onStall = call }

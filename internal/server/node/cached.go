@@ -2,10 +2,10 @@ package node
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
+	"github.com/cascade-kv/cascade/internal/server/readturn"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -67,14 +67,17 @@ func (c *client) decodeGet(frame []byte) (rest []byte, taken bool) {
 		return frame, false
 	}
 	c.sent, c.getsSent = sent, sent
-	c.gets, c.getKeys = append(c.gets, get), append(c.getKeys, get.Key)
+	c.gets = append(c.gets, get)
 	return rest, true
 }
 
-var (
-	anyGet    = wire.Request{Verb: wire.Get}
-	spareHits = sync.Pool{New: func() any { return new(state.Hits) }}
-)
+var anyGet = wire.Request{Verb: wire.Get}
+
+// getsTurn is the memory for serveGets.
+type getsTurn struct {
+	*readturn.Turn
+	probes [state.WarmProbes]state.Probe
+}
 
 // serveGets answers those of the workspace's gets that the cache can, and adds the others to the batch.
 // A key that is in its shard's cache needs no check.
@@ -82,26 +85,50 @@ func (c *client) serveGets(arrival shard.Instant) {
 	if len(c.gets) == 0 {
 		return
 	}
-	reads, hits := &c.node.reads, spareHits.Get().(*state.Hits)
-	defer spareHits.Put(hits)
-	for first := 0; first < len(c.gets); first += state.MaxHits {
-		end := min(first+state.MaxHits, len(c.gets))
-		gets, keys, maxAge := c.gets[first:end], c.getKeys[first:end], shard.MaxAge
+	reads, maxAge := &c.node.reads, shard.MaxAge
+	turn, ok := reads.getsTurns.Get().(*getsTurn)
+	if !ok {
+		turn = &getsTurn{Turn: reads.NewTurn()}
+	}
+	for i := range c.gets {
+		maxAge = min(maxAge, c.gets[i].MaxAge)
+	}
+	turn.Begin(arrival)
+	turn.Judge(maxAge, c.getsSent)
+	for gets := range slices.Chunk(c.gets, state.WarmProbes) {
+		probes, batched := turn.probes[:len(gets)], len(c.batch)
 		for i := range gets {
-			maxAge = min(maxAge, gets[i].MaxAge)
+			probes[i].Shard, probes[i].Key = gets[i].Key.Shard, gets[i].Key.Key
 		}
-		reads.readCached(keys, c.getsSent, maxAge, arrival, hits, c.answerRoom())
+		turn.Warm(probes)
 		for i := range gets {
-			get, hit := &gets[i], &hits.Of[i]
-			if hit.Found = hit.Found && hit.Position >= get.After; hit.Found {
-				c.fruitless--
-				c.out = wire.AppendPlainAnswer(c.out, get.Call, wire.Get, hit.Position, hit.Row)
-			} else {
-				c.addToBatch(get)
+			if !c.answerGet(turn.Turn, &gets[i], &probes[i]) {
+				c.addToBatch(&gets[i])
 			}
 		}
-		reads.ServedCached(keys, arrival, hits)
+		if len(c.batch) > batched+1 {
+			turn.AskAhead(probes)
+		}
+		for i := range probes {
+			probes[i].Key = nil
+		}
 	}
+	turn.End()
+	reads.getsTurns.Put(turn)
+	clear(c.gets)
+	c.gets = c.gets[:0]
+}
+
+func (c *client) answerGet(turn *readturn.Turn, get *wire.PlainGet, p *state.Probe) bool {
+	if !turn.Find(p) || p.Type != shard.TypeString || p.Position < get.After || len(p.Value) > c.answerRoom() {
+		return false
+	}
+	out := wire.AppendPlainAnswer(c.out, get.Call, wire.Get, p.Position, p.Row)
+	if !turn.Fresh(p.Shard) || !turn.Unexpired(p.ExpiresAt) || !turn.Keep(p) {
+		return false
+	}
+	c.out, c.fruitless = out, c.fruitless-1
+	return true
 }
 
 // answerRoom returns how many bytes of answers may gather before the connection must send them, or wait for a turn.

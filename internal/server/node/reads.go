@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,7 @@ type reads struct {
 	meter     *meter.Meter
 	lazyFeed  lazyFeed
 	wants     wants
+	getsTurns sync.Pool
 
 	fetchers  chan *fetcher // Those that are free.
 	bulk      bulk

@@ -15,11 +15,11 @@ const keptItems = 16
 // counts it, so a connection has one only while it works.
 type workspace struct {
 	batch  []wire.Request
+	served int          // The batch's first requests, which have been answered at once.
 	keys   []shard.Key  // Of the batch's gets.
 	writes []submission // Those of the batch that go to a step.
 
 	gets     []wire.PlainGet // They join the batch only if the cache cannot answer them.
-	getKeys  []shard.Key
 	getsSent wire.Sent
 
 	answerBuffers
@@ -46,9 +46,13 @@ func (c *client) leaveWorkspace() error {
 		return nil
 	}
 	err := c.flush()
+	c.giveWorkspaceBack()
+	return err
+}
+
+func (c *client) giveWorkspaceBack() {
 	workspaces.Put(c.workspace)
 	c.workspace = nil
-	return err
 }
 
 // standAside prepares for a wait in the middle of a batch, with no turn and no buffers.
@@ -91,8 +95,7 @@ func (d *workspace) forgetBatch() {
 	}
 	clear(d.keys)
 	clear(d.gets)
-	clear(d.getKeys)
-	d.batch, d.keys, d.gets, d.getKeys = d.batch[:0], d.keys[:0], d.gets[:0], d.getKeys[:0]
+	d.batch, d.keys, d.gets, d.served = d.batch[:0], d.keys[:0], d.gets[:0], 0
 }
 
 func emptied[S ~[]E, E any](list S) S {
