@@ -28,6 +28,7 @@ type camp struct {
 	uncalled  int                   // How many rest here, and are not in line to wake.
 	sources   tree.Sources          // The sentry's, at the last tick.
 	listeners []listener
+	early     earlyRounds
 
 	renewed bool    // In this step.
 	covers  []*unit // Those that came to rest in it.
@@ -99,7 +100,7 @@ func (c *Core) reviewCamp(k *camp) {
 
 func (u *unit) mayRest() bool {
 	k := u.camp
-	if k == nil || u.guards != nil || u.surplus {
+	if k == nil || u.guards != nil || u.surplus || u.copy.Proven() > k.proof.At { // The last spares a busy copy the lookup.
 		return false
 	}
 	proof, listed := k.proofOf(u.copy.ID)

@@ -42,10 +42,15 @@ func (c *Core) onSharedAck(from *peer.Peer, m *wire.SharedAck) {
 		}
 	}
 	for _, k := range c.camps {
-		if at := k.sentry.set.SharedRoundEnd(); k.led && at > k.proof.At {
+		at := k.sentry.set.SharedRoundEnd()
+		if !k.led || at <= k.proof.At {
+			continue
+		}
+		if k.early.endsRegular(at) {
 			c.relist(k, at)
 			c.renew(k, freshness.ProofOfRound(at, shard.Point{}))
 		}
+		c.proveWaiting(k, at)
 	}
 }
 
@@ -173,7 +178,7 @@ func (k *camp) tell(l *listener) {
 // sendShared comes after the shards' own messages, so that a proof follows the entries that it names.
 func (c *Core) sendShared() {
 	for _, k := range c.camps {
-		if set := k.sentry.set; k.led && c.sets.RoundDue() && set.SharesRounds(set) {
+		if set := k.sentry.set; k.led && k.early.beginsRound(c.sets, c.host.Now) && set.SharesRounds(set) {
 			set.ShareRound()
 		}
 		for i := 0; k.renewed && i < len(k.listeners); i++ {

@@ -52,7 +52,7 @@ func (c *Core) End() (shard.Instant, error) {
 	}
 	c.sets.Gather()
 	for i := 0; i < len(host.Changed) && host.Err == nil; i++ {
-		c.byID[host.Changed[i].ID].send(host.Now)
+		c.send(c.byID[host.Changed[i].ID])
 	}
 	releaseAt := c.trees.Flush()
 	if host.Err != nil {
@@ -103,10 +103,10 @@ func (c *Core) noticeStop() {
 	}
 }
 
-func (u *unit) send(now shard.Instant) {
-	if u.copy.Proofs.Ask(now) {
+func (c *Core) send(u *unit) {
+	if u.copy.Proofs.Ask(c.host.Now) {
 		if u.set.Leads() {
-			u.set.Round()
+			c.roundEarly(u)
 		} else {
 			u.branch.AskForProof()
 		}

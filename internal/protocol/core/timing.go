@@ -13,6 +13,12 @@ const (
 	checkPatience = 100 * time.Millisecond
 )
 
+// For earlyrounds.go.
+const (
+	// sharedRoundPatience is how old a camp's proof may be for early rounds to be shared.
+	sharedRoundPatience = 500 * time.Millisecond
+)
+
 // For inspect.go.
 const (
 	// arrivedAge is the oldest proof with which a moving copy counts as built. Were it to

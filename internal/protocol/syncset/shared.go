@@ -91,6 +91,19 @@ func (s *Set) SharedRoundEnd() shard.Instant {
 	return at
 }
 
+// EndSharedRound proves the shard by a sentry's SharedRoundEnd. If that is not as good as a round of its own, it starts one.
+func (s *Set) EndSharedRound(sentry *Set, at shard.Instant) {
+	switch {
+	case !s.Leads():
+	case !s.SharesRounds(sentry):
+		s.Round()
+		s.copy.Touch()
+	case at > s.primary.roundEnd:
+		s.primary.roundEnd = at
+		s.copy.Prove(freshness.ProofOfRound(at, s.copy.Committed()))
+	}
+}
+
 // SharesRounds reports that a sentry's SharedRoundEnd is as good as a round of this shard's own (F1). It
 // waits for the same nodes and no others, and they know that they are members (S11), and of no later epoch.
 func (s *Set) SharesRounds(sentry *Set) bool {

@@ -27,6 +27,29 @@ type asker struct {
 	echo wire.Echo
 }
 
+// echoes lets one echo serve all the requests that came in one frame, and are answered in one.
+type echoes struct {
+	sent   map[*peer.Peer]wire.Echo // The last to each, in the step of sentAt.
+	sentAt shard.Instant
+
+	heard     freshness.Exchange
+	heardFrom shard.Member
+}
+
+func (e *echoes) send(a *asker, b *Branch) {
+	if e.sent == nil {
+		e.sent = map[*peer.Peer]wire.Echo{}
+	}
+	if e.sentAt != b.host.Now {
+		e.sentAt = b.host.Now
+		clear(e.sent)
+	}
+	if e.sent[a.peer] != a.echo || b.host.Level < shard.Level5 {
+		e.sent[a.peer] = a.echo
+		a.peer.Send(wire.Live, b.copy.ID, &a.echo)
+	}
+}
+
 // AskForProof sends a reader's demand for an early round toward the primary.
 func (b *Branch) AskForProof() {
 	var up *peer.Peer
@@ -62,7 +85,7 @@ func (b *Branch) answerAskers() {
 	proof, answered := b.copy.Proofs.Newest(), 0
 	for ; answered < len(b.askers) && b.askers[answered].echo.Read <= proof.Date.Anchor; answered++ {
 		a := &b.askers[answered]
-		a.peer.Send(wire.Live, b.copy.ID, &a.echo)
+		b.node.echoes.send(a, b)
 		ch := b.childAt(a.peer)
 		if ch != nil {
 			ch.wants = a.echo.Read
@@ -76,8 +99,16 @@ func (b *Branch) answerAskers() {
 }
 
 func (b *Branch) onEcho(from *peer.Peer, m *wire.Echo) {
-	if m.Asker == b.host.Self.Boot && m.Sent <= b.host.Now && m.Sent > b.echo.Sent {
-		b.echo, b.echoFrom = freshness.Exchange{Sent: m.Sent, Read: m.Read}, from.Member()
+	if m.Asker == b.host.Self.Boot && m.Sent <= b.host.Now {
+		b.node.echoes.heard, b.node.echoes.heardFrom = freshness.Exchange{Sent: m.Sent, Read: m.Read}, from.Member()
+		b.takeEcho(from)
+	}
+}
+
+// takeEcho takes the node's last echo if a peer sent it. An exchange is true whichever shard it was for.
+func (b *Branch) takeEcho(from *peer.Peer) {
+	if e := &b.node.echoes; e.heard.Sent > b.echo.Sent && e.heardFrom == from.Member() {
+		b.echo, b.echoFrom = e.heard, e.heardFrom
 	}
 }
 
@@ -85,6 +116,9 @@ func (b *Branch) onEcho(from *peer.Peer, m *wire.Echo) {
 func (b *Branch) Date(from *peer.Peer, m *wire.DatedProof) freshness.Date {
 	theirs := freshness.Date{Anchor: m.Anchor, At: m.Certain}
 	date := from.Date(theirs)
+	if e := &b.node.echoes; e.heard.Read <= theirs.Anchor {
+		b.takeEcho(from)
+	}
 	if b.echo.Sent > date.Anchor && b.echoFrom == from.Member() && b.echo.Read <= theirs.Anchor {
 		return b.echo.Date(theirs, b.host.Now)
 	}
