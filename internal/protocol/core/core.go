@@ -89,6 +89,7 @@ type unit struct {
 	copy    *replica.Copy
 	set     *syncset.Set
 	branch  *tree.Branch
+	member  bool // As of its last config. Only warming goes by this.
 	surplus bool // The layout no longer has it here.
 	// givenUpAt is where its log ended at Core.GiveUp, or zero.
 	givenUpAt shard.Position
@@ -262,6 +263,7 @@ func (c *Core) noticeNewBoot() {
 }
 
 func (u *unit) reconfigure() {
+	u.member = u.copy.IsMember()
 	u.set.Reconfigure()
 	u.branch.Reconfigure()
 	u.branch.Review()

@@ -19,6 +19,7 @@ type scratch struct {
 	decoder  wire.Decoder
 	messages []wire.Addressed
 	units    []*unit
+	watching []*unit // Those that only hear from their standby.
 	logged   []shard.ID
 	warmer   replica.Warmer
 }
@@ -26,14 +27,24 @@ type scratch struct {
 // warmUnits comes before messages are handled.
 func (c *Core) warmUnits(messages []wire.Addressed) {
 	s := &c.scratch
-	s.units, s.logged = s.units[:0], s.logged[:0]
+	s.units, s.watching, s.logged = s.units[:0], s.watching[:0], s.logged[:0]
 	for _, m := range messages {
-		if u := c.unit(m.Shard); u != nil {
-			prefetch.Object(u)
-			if s.units = append(s.units, u); m.CarriesEntries() {
-				s.logged = append(s.logged, m.Shard)
-			}
+		u := c.unit(m.Shard)
+		if u == nil {
+			continue
 		}
+		prefetch.Object(u)
+		if _, fromStandby := m.Message.(*wire.Progress); fromStandby {
+			s.watching = append(s.watching, u)
+			continue
+		}
+		s.units = append(s.units, u)
+		if m.CarriesEntries() {
+			s.logged = append(s.logged, m.Shard)
+		}
+	}
+	for _, u := range s.watching {
+		u.branch.WarmStandby()
 	}
 	warmObjects(s.units)
 	c.host.Log.Warm(s.logged)
@@ -43,7 +54,11 @@ func (c *Core) warmUnits(messages []wire.Addressed) {
 func warmObjects(units []*unit) {
 	for _, u := range units {
 		prefetch.Object(u.copy)
-		prefetch.Object(u.set)
+		if u.member {
+			prefetch.Object(u.set)
+		} else {
+			u.set.WarmAsFollower()
+		}
 		prefetch.Object(u.branch)
 	}
 }
@@ -51,7 +66,9 @@ func warmObjects(units []*unit) {
 func warmParts(units []*unit) {
 	for _, u := range units {
 		u.copy.Warm()
-		u.set.Warm()
+		if u.member {
+			u.set.Warm()
+		}
 		u.branch.Warm()
 	}
 	for _, u := range units {

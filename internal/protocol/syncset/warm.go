@@ -8,3 +8,11 @@ func (s *Set) Warm() {
 	s.index.Warm()
 	prefetch.Room(s.disk.waiting, 1)
 }
+
+// WarmAsFollower fetches the few parts of a Set that a step touches on a copy which is no member. It reads nothing.
+func (s *Set) WarmAsFollower() {
+	prefetch.Object(&s.host)
+	prefetch.Object(&s.primary)
+	prefetch.Object(&s.absence)
+	prefetch.Object(&s.index)
+}

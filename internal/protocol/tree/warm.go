@@ -14,3 +14,10 @@ func (b *Branch) WarmChildren() {
 		prefetch.Object(ch)
 	}
 }
+
+// WarmStandby fetches what the standby's word of its progress needs. It reads nothing.
+func (b *Branch) WarmStandby() {
+	prefetch.Object(&b.host)
+	prefetch.Object(&b.delivered)
+	prefetch.Object(&b.standby)
+}

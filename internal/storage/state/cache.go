@@ -36,9 +36,9 @@ type bucket [8]uint64
 // mapped outside the Go heap: pages cost nothing until they are touched, and the
 // collector neither scans them nor lets garbage grow in proportion to them.
 type cache struct {
+	stripes [cacheStripes]stripe
 	mapping []byte           // Readers take no lock, so it stays mapped for as long as the cache can be reached.
 	waiting func(begun bool) // See Options.Waiting.
-	stripes [cacheStripes]stripe
 }
 
 type stripe struct {

@@ -57,16 +57,23 @@ func appendReceipt(packed []byte, r *shard.Receipt) []byte {
 
 // answeredSerials has the senders that have a large outcome in a table, and how far each needs its outcomes
 // no more. Those are left out whenever the table's receipts are read, so they never reach the disk.
-type answeredSerials map[shard.Sender]shard.Serial
+type answeredSerials map[shard.Sender]senderSerials
 
+type senderSerials struct{ answered, lastLarge shard.Serial }
+
+// owed reports that the sender still needs a large outcome.
+func (s senderSerials) owed() bool { return s.answered < s.lastLarge }
+
+// noteAnswered mostly touches no map, since few senders are owed a large outcome for long.
 func (t *table) noteAnswered(r *shard.Receipt) {
-	const senderBytes = 32
-	if r.Answered == 0 {
+	const senderBytes = 40
+	large := r.Outcome.Droppable()
+	if !large && (r.Answered == 0 || t.owedSenders == 0) {
 		return
 	}
 	sender := r.Request.Sender()
-	serial, listed := t.answered[sender]
-	if !listed && !r.Outcome.Droppable() {
+	serials, listed := t.answered[sender]
+	if !large && !serials.owed() || !listed && r.Answered == 0 {
 		return
 	}
 	if t.answered == nil {
@@ -75,7 +82,17 @@ func (t *table) noteAnswered(r *shard.Receipt) {
 	if !listed {
 		t.bytes += senderBytes
 	}
-	t.answered[sender] = max(serial, r.AnsweredUpTo())
+	if serials.owed() {
+		t.owedSenders--
+	}
+	serials.answered = max(serials.answered, r.AnsweredUpTo())
+	if large {
+		serials.lastLarge = max(serials.lastLarge, r.Request.Serial())
+	}
+	if serials.owed() {
+		t.owedSenders++
+	}
+	t.answered[sender] = serials
 }
 
 // drop returns a table's chunk without the outcomes that have been answered.
@@ -85,8 +102,8 @@ func (a answeredSerials) drop(packed []byte) (kept []byte) {
 	}
 	for r := (reader{rest: packed}); len(r.rest) > 0; {
 		receipt := r.receipt()
-		serial, listed := a[receipt.Request.Sender()]
-		if listed && receipt.Request.Serial() <= serial && receipt.Outcome.Droppable() {
+		serials, listed := a[receipt.Request.Sender()]
+		if listed && receipt.Request.Serial() <= serials.answered && receipt.Outcome.Droppable() {
 			receipt.Outcome = shard.Dropped
 		}
 		kept = appendReceipt(kept, &receipt)

@@ -67,10 +67,11 @@ type table struct {
 	spared   ref // No cleared node below this is used again, since a pin may still read its tree.
 	bytes    int64
 
-	order    keyOrder
-	receipts []receiptChunk
-	answered answeredSerials
-	expiries expiryHeap // Not read by a flush, so Expired may reorder it even when frozen.
+	order       keyOrder
+	receipts    []receiptChunk
+	answered    answeredSerials
+	owedSenders int        // Of those.
+	expiries    expiryHeap // Not read by a flush, so Expired may reorder it even when frozen.
 }
 
 func newTable(seed maphash.Seed, s section) *table {

@@ -156,7 +156,7 @@ func (t *table) warmElements(effects []shard.Effect) {
 
 // warmCache fills in a chain for each key, as far as its shard.
 func (s *Store) warmCache(keys []shard.Key, chains []chain) {
-	prefetch.Object(s.cache)
+	s.cache.warmStripes()
 	for i, key := range keys {
 		prefetch.Object(&s.shards[key.Shard])
 		chains[i] = chain{hash: maphash.Bytes(s.seed, key.Key)}
@@ -171,6 +171,12 @@ func (s *Store) warmCache(keys []shard.Key, chains []chain) {
 	for i := range chains {
 		stripe, hash := s.cache.stripe(chains[i].hash)
 		stripe.warm(hash)
+	}
+}
+
+func (c *cache) warmStripes() {
+	for i := range c.stripes {
+		prefetch.Object(&c.stripes[i].head)
 	}
 }
 
