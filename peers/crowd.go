@@ -63,7 +63,7 @@ func (o *openLoad) reader(rng *rand.Rand) cluster {
 type thinCascade struct{ cascadeCluster }
 
 func (c *cascadeCluster) dialThin(ctx context.Context, s *site, follower int) (cluster, error) {
-	client, err := cascade.Dial(ctx, c.dev.Nodes[syncCopies+follower].Addr, cascade.Options{})
+	client, err := cascade.Dial(ctx, c.dev.Nodes[syncCopies+follower].Addr, cascade.Options{Credentials: c.dev.ClientCredentials()})
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +81,7 @@ type oneFollower struct{ cluster }
 func (c oneFollower) get(_ int, key string, done func([]byte, error)) { c.cluster.get(0, key, done) }
 
 func (c *valkeyCluster) dialThin(_ context.Context, s *site, follower int) (cluster, error) {
-	reader, err := dialPipeline(s.addr(syncCopies+follower), s.coalesce)
+	reader, err := s.dialPipeline(syncCopies+follower, s.coalesce)
 	if err != nil {
 		return nil, err
 	}

@@ -137,6 +137,21 @@ func meterCores(pids ...int) func() float64 {
 	return func() float64 { return float64(cpuTime(pids)-before) / float64(time.Since(start)) }
 }
 
+// meterEach is meterCores for each process by itself. Its result is in rising order.
+func meterEach(pids []int) func() []float64 {
+	var meters []func() float64
+	for _, pid := range pids {
+		meters = append(meters, meterCores(pid))
+	}
+	return func() (cores []float64) {
+		for _, meter := range meters {
+			cores = append(cores, meter())
+		}
+		slices.Sort(cores)
+		return cores
+	}
+}
+
 // residentMB returns the processes' mean resident memory.
 func residentMB(pids []int) float64 {
 	total := 0

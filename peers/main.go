@@ -107,7 +107,7 @@ func parse(args []string, usage io.Writer) (options, error) {
 	f.StringVar(&o.dir, "dir", os.TempDir(), "where to make the temporary folder; it should be on a real disk")
 	f.StringVar(&o.binary, "cascade", "", "a cascade binary to use instead of building one")
 	f.TextVar(o.readings, "readings", o.readings, "in costs and collections, a regular expression for the rows to measure, such as thin/go/")
-	f.BoolVar(&o.Secure, "secure", false, "in costs and the cases of writers, use TLS for Cascade and Valkey")
+	f.BoolVar(&o.Secure, "secure", false, "in slice, peak, costs and the cases of writers, use TLS for Cascade and Valkey")
 	f.IntVar(&o.Cores, "cores", 1, "in costs, the cores of the server that clients talk to; Valkey gets as many I/O threads")
 	f.IntVar(&o.Beside, "beside", 0, "in costs, writes a second to the keys that are being read")
 	f.Func("rival", "in costs, a further cascade binary that takes turns with the first; may be repeated", func(path string) (err error) {

@@ -177,7 +177,7 @@ type natsConn struct {
 type pacedDialer time.Duration
 
 func (gap pacedDialer) Dial(_, addr string) (net.Conn, error) {
-	return dialPaced(addr, time.Duration(gap))
+	return dialPaced(addr, time.Duration(gap), nil)
 }
 
 func dialNATS(ctx context.Context, s *site, server int, gap time.Duration) (*natsConn, error) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
@@ -39,10 +40,14 @@ type pacedConn struct {
 	owedFrom time.Time // The first write since the server was last heard.
 }
 
-func dialPaced(addr string, gap time.Duration) (*pacedConn, error) {
+// dialPaced uses TLS unless config is nil.
+func dialPaced(addr string, gap time.Duration, config *tls.Config) (*pacedConn, error) {
 	conn, err := net.DialTimeout("tcp", addr, time.Second)
 	if err != nil {
 		return nil, err
+	}
+	if config != nil {
+		conn = tls.Client(conn, config)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &pacedConn{Conn: conn, wake: make(chan struct{}, 1), cancel: cancel}

@@ -69,8 +69,9 @@ type respPipeline struct {
 	waiting []func([]byte, error)
 }
 
-func dialPipeline(addr string, gap time.Duration) (*respPipeline, error) {
-	conn, err := dialPaced(addr, gap)
+// dialPipeline connects to one of a site's Valkey servers.
+func (s *site) dialPipeline(server int, gap time.Duration) (*respPipeline, error) {
+	conn, err := dialPaced(net.JoinHostPort(loopback, s.writePort(server)), gap, s.valkeyTLS)
 	if err != nil {
 		return nil, err
 	}

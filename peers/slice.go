@@ -35,7 +35,7 @@ func (l *lab) measureReplicated(ctx context.Context) {
 		return
 	}
 	for _, e := range l.chosen(entrant{System: cascadeName}, entrant{System: valkeyName}, entrant{System: natsName}) {
-		want := shape{followers: l.Followers, coalesce: l.Coalesce}
+		want := shape{followers: l.Followers, coalesce: l.Coalesce, secure: l.Secure && e.System != natsName}
 		if e.System == cascadeName {
 			want.shards = bench.SliceShards
 		}
@@ -114,7 +114,10 @@ func (l *lab) offer(ctx context.Context, s *site, c cluster, run int, scale floa
 	for i := range int(streams) {
 		start(2+i, readRate/streams, o.read)
 	}
+	_ = bench.Sleep(ctx, o.from-o.now()) // The caller checks ctx.
+	each := meterEach(s.pids())
 	servers, generator := o.watch(ctx, o.ledger, s.pids()...)
+	cores := each()
 	memory := residentMB(s.pids())
 	defer time.AfterFunc(servedWithin, stop).Stop()
 	senders.Wait()
@@ -122,6 +125,10 @@ func (l *lab) offer(ctx context.Context, s *site, c cluster, run int, scale floa
 	r := o.judge(ctx, readRate)
 	r.Run, r.Scale = run, scale
 	r.Figures[serverCores], r.Figures[generatorCores], r.Figures[nodeMB] = servers, generator, memory
+	r.Figures[medianMillicores] = 1000 * cores[len(cores)/2]
+	for _, busiest := range cores[len(cores)-syncCopies:] {
+		r.Figures[busiestCores] += busiest
+	}
 	patient, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	err := catchUp(patient, s, c)

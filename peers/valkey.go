@@ -85,11 +85,11 @@ func (c *valkeyCluster) dialFollowers(s *site) error {
 	c.readers, c.probers = nil, nil
 	servers := syncCopies + s.followers
 	for i := min(syncCopies, servers-1); i < servers; i++ { // Without followers, a secondary.
-		reader, err := dialPipeline(s.addr(i), s.coalesce)
+		reader, err := s.dialPipeline(i, s.coalesce)
 		if err != nil {
 			return err
 		}
-		prober, err := dialPipeline(s.addr(i), 0)
+		prober, err := s.dialPipeline(i, 0)
 		if err != nil {
 			return err
 		}

@@ -29,7 +29,7 @@ func (s *site) valkeyTLSFlags(port string) []string {
 	}
 }
 
-// writePort returns where a Valkey server takes writes and replicas. With TLS, its plain port is left for the checks.
+// writePort returns where a Valkey server takes its load and its replicas. With TLS, its plain port is left for the checks.
 func (s *site) writePort(i int) string {
 	if s.secure {
 		i += syncCopies + s.followers
