@@ -11,6 +11,9 @@ func (s *Set) Warm() {
 
 // WarmAsFollower fetches the few parts of a Set that a step touches on a copy which is no member. It reads nothing.
 func (s *Set) WarmAsFollower() {
+	if s == nil { // The compiler's own check would be a load, and wait for the memory.
+		return
+	}
 	prefetch.Object(&s.host)
 	prefetch.Object(&s.primary)
 	prefetch.Object(&s.absence)

@@ -17,6 +17,9 @@ func (b *Branch) WarmChildren() {
 
 // WarmStandby fetches what the standby's word of its progress needs. It reads nothing.
 func (b *Branch) WarmStandby() {
+	if b == nil { // The compiler's own check would be a load, and wait for the memory.
+		return
+	}
 	prefetch.Object(&b.host)
 	prefetch.Object(&b.delivered)
 	prefetch.Object(&b.standby)

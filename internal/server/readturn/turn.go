@@ -11,6 +11,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
+	"github.com/cascade-kv/cascade/internal/sys/prefetch"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -81,6 +82,7 @@ func (t *Turn) Ask() { t.node.AskForSighting(t.arrival) }
 func (t *Turn) Warm(probes []state.Probe) {
 	for i := range probes {
 		t.node.WarmProof(probes[i].Shard)
+		prefetch.Object(&t.noted[probes[i].Shard])
 	}
 	t.store.Warm(probes)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/maphash"
+	"unsafe"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -41,7 +42,7 @@ func (s *Store) Warm(probes []Probe) {
 		p.stripe, p.hash = s.cache.stripe(maphash.Bytes(s.seed, p.Key))
 		prefetch.Object(p.stripe.bucket(p.hash))
 		p.sh = s.shard(p.Shard)
-		prefetch.Object(&p.sh.published)
+		prefetch.Object((*published)(unsafe.Pointer(p.sh))) // Taking the field's address would load from it, to check for nil.
 	}
 	for i := range probes {
 		probes[i].stripe.warm(probes[i].hash)
