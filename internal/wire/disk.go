@@ -24,6 +24,8 @@ type DiskStatus struct {
 	Stalled time.Duration `json:"stalled_ns,omitempty"`
 	// Overdue is how long the log has waited for one sync, once that has lasted. A light load takes long to stall a disk that hangs.
 	Overdue time.Duration `json:"overdue_ns,omitempty"`
+	// SlowSync is how long a sync of the log took that has lately ended, if that was a second or more.
+	SlowSync time.Duration `json:"slow_sync_ns,omitempty"`
 	// Unread is how long reads of the state have waited without the end of any, once that has lasted.
 	Unread time.Duration `json:"unread_ns,omitempty"`
 

@@ -132,6 +132,10 @@ var commands = map[string]func(s *story, args []string){
 			n.disk.syncTime, n.disk.syncsEvenly = s.duration(args[1]), slices.Contains(args, "exactly")
 		}
 	},
+	"unanswered": func(s *story, args []string) { // The first node's forwarder has long had no answer from the second.
+		p, waited := s.named(args[0])[0].process, map[shard.NodeID]time.Duration{s.named(args[1])[0].ID: time.Hour}
+		p.input(func() { p.core.SetUnanswered(waited) })
+	},
 	"tell": func(s *story, args []string) {
 		p, config := s.named(args[0])[0].process, s.store.configAt(0, shard.Epoch(s.number(args[1])))
 		p.input(func() { p.core.Adopt(config) })

@@ -37,6 +37,9 @@ func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
 		return
 	}
 	c.noteSlowAnswer(response, now)
+	if c.verb == wire.Change {
+		p.unanswered.since = 0
+	}
 	if c.overtaken == p.conn && response.Code == wire.OK && !response.Outcome.Binds() {
 		// If the repeat went to the same node, this may be its answer, so it is asked again.
 		if c.overtaken = nil; c.open(p) != nil {

@@ -345,6 +345,9 @@ func (c *Core) Write(id shard.ID, w *shard.Write, reply writes.Reply) {
 	reply(writes.Result{Refusal: wire.Refuse(wire.Unavailable, "%s does not hold shard %d", c.host.Self.Node, id)})
 }
 
+// SetUnanswered takes for how long the node's forwarder has had writes for each primary that has answered none.
+func (c *Core) SetUnanswered(waited map[shard.NodeID]time.Duration) { c.sets.SetUnanswered(waited) }
+
 // Want reports that a read waits for a proof from at or later.
 func (c *Core) Want(id shard.ID, at shard.Instant) {
 	if u := c.woken(id); u != nil {

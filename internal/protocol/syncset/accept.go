@@ -70,6 +70,7 @@ func (s *Set) onAppend(from *peer.Peer, m *wire.Append) {
 		return
 	}
 	s.fedAt = s.host.Now
+	s.node.unanswered.noteEntries(from.ID, m.Entries, s.host.Now)
 	c.Commit(min(m.Commit, matched.Position))
 	c.NoteBacklog(c.Committed().Position < m.Commit)
 	if matched.Position > s.leader.matched.Position {

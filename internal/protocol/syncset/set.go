@@ -157,6 +157,7 @@ func (s *Set) Review() {
 		s.reviewRecovery()
 	case config.Primary() != s.host.Self:
 		s.reviewPrimary()
+		s.reviewIntake()
 	case s.primary != nil:
 		s.primary.markDrop()
 		s.primary.reviewMembers()

@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -97,6 +98,13 @@ func (c *client) forward(req *wire.Request) {
 			f.answered.Add(c)
 		}
 	}))
+}
+
+func (f *forwarder) unanswered() map[shard.NodeID]time.Duration {
+	if router := f.router.Load(); router != nil {
+		return router.Unanswered()
+	}
+	return nil
 }
 
 // flush gives each client one frame for a frame of the primary's answers.

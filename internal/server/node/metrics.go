@@ -106,6 +106,7 @@ func (c collector) describeLoad(out chan<- prometheus.Metric) {
 	out <- web.Histogram("lock_wait_seconds", "How long steps of the protocol have waited for the node's lock.", &load.lockWaits)
 	out <- web.Histogram("client_wait_seconds", "From the arrival of a batch of writes until its step.", &load.clientWaits)
 	out <- web.Histogram("turn_wait_seconds", "How long Go clients' connections have waited for a turn, if they had to.", &load.turnWaits)
+	out <- web.Histogram("log_sync_seconds", "How long each write of the log and its sync have taken.", &c.node.syncs.all)
 	for cause := range stepCauses {
 		out <- web.LabelledHistogram("step_duration_seconds", "How long steps have held the node's lock.", prometheus.Labels{"for": cause.String()}, &load.steps[cause])
 	}

@@ -25,6 +25,7 @@ func (n *node) diskReport() wire.DiskStatus {
 		return wire.DiskStatus{}
 	}
 	disk := n.disk()
+	disk.SlowSync = n.syncs.slow(clock.Now())
 	if waited := n.log.Waited(); waited >= stalledAfter {
 		disk.Overdue = waited
 	}
@@ -38,7 +39,7 @@ func (n *node) diskNeeds() volume.Needs {
 	return needs
 }
 
-// watchDisk keeps the log, the protocol and the operator informed of the disk. The same step tries the lanes.
+// watchDisk keeps the log, the protocol and the operator informed of the disk. The same step tries the lanes, and tells of unanswered writes.
 func (n *node) watchDisk(ctx context.Context) {
 	var keptUpAt shard.Instant
 	n.volume.Watch(ctx, n.diskNeeds, func(disk wire.DiskStatus) {
@@ -55,8 +56,10 @@ func (n *node) watchDisk(ctx context.Context) {
 			n.log.Fit(disk.Free, disk.Reserve)
 		}
 		n.diskStatus.Store(&disk)
+		unanswered := n.forwarder.unanswered()
 		n.engine.step(func(c *core.Core) {
 			c.SetDisk(disk)
+			c.SetUnanswered(unanswered)
 			c.TryLanes()
 		})
 		if disk.Space != was.Space || (disk.Stalled > 0) != (was.Stalled > 0) {

@@ -79,3 +79,22 @@ func TestANodeThatStartsWithoutRoomWaitsForSome(t *testing.T) {
 	devclustertest.WaitReady(t, cluster)
 	noError(t, cluster.Crashes())
 }
+
+func TestStatusNamesAMembersSlowSync(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 1, Faults: true})
+	router, err := route.Dial(t.Context(), cluster.Addrs(), route.Options{})
+	noError(t, err)
+	defer router.Close()
+	client, err := cascade.Dial(t.Context(), cluster.Addr(), cascade.Options{})
+	noError(t, err)
+	defer client.Close()
+	for _, node := range cluster.Nodes { // All alike, so that none is replaced.
+		noError(t, node.SetFaults(fault.Rules{DiskDelay: 1100 * time.Millisecond}))
+	}
+	awaitDisk(t, "status names the sync", func() bool {
+		_, _ = client.Put(t.Context(), "k", nil)
+		problems := survey.Ask(t.Context(), router, router.Layout().Holders(0)).Problems()
+		return slices.ContainsFunc(problems, func(p survey.Problem) bool { return strings.Contains(p.What, "a sync of the log has lately taken") })
+	})
+}

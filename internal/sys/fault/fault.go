@@ -29,6 +29,7 @@ type Rules struct {
 	DeafTo       []shard.NodeID `json:"deafTo,omitempty"`       // Nothing sent by these nodes arrives.
 	MuteClients  bool           `json:"muteClients,omitempty"`  // Nothing sent to clients arrives.
 	DeafClients  bool           `json:"deafClients,omitempty"`  // Nothing sent by clients arrives.
+	IgnoreWrites bool           `json:"ignoreWrites,omitempty"` // A primary drops the writes that come to it, and answers all else.
 	NoControl    bool           `json:"noControl,omitempty"`    // The control store is out of reach.
 	DiskDelay    time.Duration  `json:"diskDelay,omitempty"`    // Added to each sync.
 	ReadDelay    time.Duration  `json:"readDelay,omitempty"`    // Added to each random read of the state's files, as if none were cached.
