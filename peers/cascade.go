@@ -40,7 +40,7 @@ func startCascade(ctx context.Context, s *site) (cluster, error) {
 	}
 	dev, err := devcluster.Start(ctx, devcluster.Options{
 		Binary: pinned, Dir: filepath.Join(s.dir, "data"), Nodes: syncCopies + s.followers, Shards: s.shards, BasePort: s.basePort,
-		GatewaysPerRegion: s.gateways, Secure: s.secure,
+		GatewaysPerRegion: s.gateways, Secure: s.secure, SyncSets: s.syncSets,
 	})
 	if err != nil {
 		return nil, err

@@ -59,6 +59,7 @@ type options struct {
 	Followers     int           `json:"followers"`
 	Clients       int           `json:"clients"`
 	Writers       int           `json:"writers,omitzero"`
+	SyncSets      int           `json:"sync_sets,omitzero"`
 	Coalesce      time.Duration `json:"coalesce_ns"`
 	ServerCPUs    cpuSet        `json:"server_cpus"`
 	GeneratorCPUs cpuSet        `json:"generator_cpus"`
@@ -100,6 +101,7 @@ func parse(args []string, usage io.Writer) (options, error) {
 	f.IntVar(&o.Followers, "followers", bench.SliceNodes-syncCopies, "followers in slice and peak; reads fall in proportion")
 	f.IntVar(&o.Clients, "clients", 0, "in slice and peak, a crowd of this many independent clients makes all writes and a fifth of the reads")
 	f.IntVar(&o.Writers, "writers", 0, "the writes in flight (default: 256 for writes, 4096 for deep-writes)")
+	f.IntVar(&o.SyncSets, "sync-sets", 0, "in the cases of writers, Cascade's sync sets (default: its own, which is 1)")
 	f.DurationVar(&o.Coalesce, "coalesce", clientHold, "the least time that a peer's busy connection gathers requests in slice and peak")
 	f.Var(&o.ServerCPUs, "cpus", "the servers' cores, such as 0-15 (default: the first half, 16 at most)")
 	f.Var(&o.GeneratorCPUs, "generator-cpus", "the generator's cores (default: all others)")

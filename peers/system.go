@@ -56,6 +56,7 @@ type shape struct {
 	followers int // Beyond the syncCopies.
 	shards    int // Cascade only.
 	gateways  int // Likewise.
+	syncSets  int // Likewise.
 	secure    bool
 	coalesce  time.Duration // For the peers' clients. Cascade's decides for itself.
 	failover  bool          // The leader will fail, so a peer's client connects to another server.

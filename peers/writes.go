@@ -28,7 +28,7 @@ func (l *lab) measureWrites(ctx context.Context) {
 	oneShard, manyShards := entrant{cascadeName, "1 shard"}, entrant{cascadeName, fmt.Sprint(bench.SliceShards, " shards")}
 	shards := map[entrant]int{oneShard: 1, manyShards: bench.SliceShards}
 	for _, e := range l.chosen(oneShard, manyShards, entrant{System: valkeyName}, entrant{System: natsName}, entrant{System: etcdName}) {
-		l.with(ctx, e, shape{shards: shards[e], secure: l.Secure}, func(s *site, c cluster) error {
+		l.with(ctx, e, shape{shards: shards[e], secure: l.Secure, syncSets: min(l.SyncSets, shards[e])}, func(s *site, c cluster) error {
 			// Valkey's new secondaries take up to a second to get their first write.
 			starting, cancel := context.WithTimeout(ctx, catchUpTimeout)
 			defer cancel()
