@@ -71,7 +71,7 @@ type change struct {
 	from, to int // In the batch's entries.
 	applied  shard.Position
 	date     freshness.Date
-	long     bool
+	long     bool // One entry is. Many short ones take no longer to apply than they took to log.
 }
 
 // Run returns once all that has been handed over is applied. Any goroutine may call it.
@@ -171,7 +171,8 @@ func (c *Copy) handTo(b *batch, bytes int) {
 	if c.wokeWith != (freshness.Date{}) { // The shared date moves on, and must not speak for these entries before they are applied.
 		c.host.Observer.Readable(c.ID, c.applied, c.wokeWith)
 	}
-	own := change{copy: c, id: c.ID, from: len(b.entries), applied: c.committed.Position, date: c.Date(), long: bytes >= longBytes}
+	own := change{copy: c, id: c.ID, from: len(b.entries), applied: c.committed.Position, date: c.Date()}
+	own.long = slices.ContainsFunc(c.Unapplied(), func(e shard.Entry) bool { return len(e.Bytes()) >= longBytes })
 	b.entries = append(b.entries, c.Unapplied()...)
 	own.to = len(b.entries)
 	b.changes, b.bytes = append(b.changes, own), b.bytes+bytes
