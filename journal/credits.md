@@ -100,10 +100,54 @@ Three runs after the change left none.
 
 ## Left out
 
-- **A turn that ends when a primary takes nothing in.** Forwarders need no turn now, and clients have one of three places in the lock's queue. So I found no way for the intake to stop while rounds go on, and the rule would have had no test.
 - **A secondary that is the bottleneck.** Its delay counts as the commit's, up to a second. So a flood is then bounded, but its writes are late. That was not measured.
 
 ## A queue behind an outage is no flood
 
 On 24 machines, new writes queued behind an outage's backlog and were refused as a flood. They now join the backlog until its deadlines have passed.
 That cut the writes that a restart fails from 32,000 to 48,000 down to 15,000 to 27,000. [The runs](rig-runs.md#question-is-that-worse-than-the-release) have the comparison with `6e8a7280`, and a first version that broke floods.
+
+## A second reading
+
+The package was read again for the three costs that [24 machines](rig-runs.md#question-does-the-narrower-rule-keep-both) had shown. Two of them could be repeated in the model, so the figures here are the model's, and not those machines'.
+
+**A stop within a flood was taken for an outage.** After 800 ms without a confirmation, the whole queue became late. Late writes get one credit in eight, so at most 87% of the confirmed writes could be in time,
+and the machines had shown 83%. The flood now outlasts a stop, and refuses late writes too, unless they are repeats or an outage's.
+
+| Five times the capacity for 60 s, with a stop every 10 s | Confirmed in time, before; after | Refused after more than a second | Timed out |
+|---|---|---|---|
+| No stop | 99%; 99% | 0; 0 | 0; 0 |
+| Of 0.9 s | 85%; 91% | 18; 0 | 0; 0 |
+| Of 1.5 s | 73%; 91% | 36,070; 0 | 937; 0 |
+
+The rest were in flight when the primary stopped. The model was calm within a second either way, so it does not show the 7 s. A backlog of late writes at the end of the flood would explain them.
+
+**A backlog starved beside a primary with room.** A full machine delays every write, however few there are. The windows take that for a queue and close. New writes had a floor for that case, and late ones had none,
+so they got about one credit for each link. The table has an outage of 8 s, and then 7 s in which each write is delayed by 400 ms. Each cell gives the writes of the backlog that failed, and the new ones that took over a second.
+
+| Writes a second; links with the backlog | Before | **Three quarters of the floor, after an outage** | All of it, and at least 16 for each link, at any time | No credits |
+|---|---|---|---|---|
+| 1,500; 6 | 4,690; 35 | 0; 53 | 0; 898 | 0; 4,213 |
+| 1,500; 60 | 2,020; 1,781 | 0; 3,444 | 0; 4,589 | 0; 4,186 |
+| 2,500; 6 | 8,173; 3,068 | 5,716; 2,973 | 1,870; 6,168 | 216; 16,595 |
+| 2,500; 60 | 7,376; 5,337 | 1,729; 7,546 | 17; 10,784 | 216; 16,566 |
+| 4,200; 60 | 21,675; 17,718 | 15,995; 18,161 | 8,063; 19,592 | 3,964; 53,785 |
+
+So some of the cost is the design's: a write that is served ahead of an older one lets that one fail. A larger share fails fewer, and makes more new writes late, which is what the first credits did on 24 machines.
+With four fifths of the floor at any time, a backlog that came in slowly made one link refuse its new writes. With four fifths after an outage only, under 95% of new writes were confirmed at a slow primary. Tests caught both.
+
+Three smaller faults were found by reading:
+
+- A late write that had already ended used up the late writes' turn.
+- One write with a deadline of 60 s could put off every refusal for that long. The limit is now 15 s.
+- Writes that became late in the queue, because their primary had stopped, did not count as an outage.
+
+Nothing in the package explains why the last shard came back 2 to 3 s later than with `6e8a7280`. Once any write is confirmed, no rule here holds one shard back.
+
+## A primary that takes nothing in
+
+Such a primary has no write that waits for a commit, so its turn never ended. A rule in the primary itself would have to know every place where a write can wait unseen, so the senders are the witnesses.
+A secondary takes over when its own forwarder has had no answer for 3.5 s, and no entry with a request has come from that primary. A flooded primary logs thousands.
+
+I expected clients to try a secondary by themselves. But a forwarder tells them that all is well while every member answers its other questions, so that a crowd stays away from busy members.
+So a forwarder that has had no answer for a second now sends one probe through a secondary, on a connection that is already open. With a primary that dropped every write, the next one was confirmed after 4.9 to 5.6 s, in three runs.
