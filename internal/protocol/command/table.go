@@ -59,6 +59,8 @@ const (
 	CountsChanges
 	// Unrepeatable says that Redis may leave the same data in another state. So an import copies its key again.
 	Unrepeatable
+	// Draws says that a read chooses at random, so that two callers must not share its reply.
+	Draws
 	// namesChannel says that its key is none.
 	namesChannel
 )
@@ -116,7 +118,7 @@ var Commands = []Command{
 	{"hlen", 2, OneKey, anyLevel, Reads, on(shard.TypeHash, getSize)},
 	{"hexists", 3, OneKey, anyLevel, Reads, on(shard.TypeHash, hasField)},
 	{"hstrlen", 3, OneKey, anyLevel, Reads, on(shard.TypeHash, measureField)},
-	{"hrandfield", -2, OneKey, anyLevel, Reads, drawMembers(shard.TypeHash, "withvalues")},
+	{"hrandfield", -2, OneKey, anyLevel, Reads | Draws, drawMembers(shard.TypeHash, "withvalues")},
 	{"hscan", -3, OneKey, anyLevel, Reads, scan(shard.TypeHash)},
 
 	{"sadd", -3, OneKey, anyLevel, Writes | CountsChanges, on(shard.TypeSet, addToSet)},
@@ -130,7 +132,7 @@ var Commands = []Command{
 	{"sismember", 3, OneKey, anyLevel, Reads, on(shard.TypeSet, getOne)},
 	{"smismember", -3, OneKey, anyLevel, Reads, on(shard.TypeSet, getMany)},
 	{"smembers", 2, OneKey, anyLevel, Reads, on(shard.TypeSet, getSet)},
-	{"srandmember", -2, OneKey, anyLevel, Reads, drawMembers(shard.TypeSet, "")},
+	{"srandmember", -2, OneKey, anyLevel, Reads | Draws, drawMembers(shard.TypeSet, "")},
 	{"sscan", -3, OneKey, anyLevel, Reads, scan(shard.TypeSet)},
 	{"sinter", -2, OnlyKeys, anyLevel, Reads, combineSets(intersect)},
 	{"sunion", -2, OnlyKeys, anyLevel, Reads, combineSets(unite)},
@@ -163,7 +165,7 @@ var Commands = []Command{
 	{"zrevrangebyscore", -4, OneKey, anyLevel, Reads, getRange(selection{by: byScore, direction: backward})},
 	{"zrangebylex", -4, OneKey, anyLevel, Reads, getRange(selection{by: byLex})},
 	{"zrevrangebylex", -4, OneKey, anyLevel, Reads, getRange(selection{by: byLex, direction: backward})},
-	{"zrandmember", -2, OneKey, anyLevel, Reads, drawMembers(shard.TypeSortedSet, "withscores")},
+	{"zrandmember", -2, OneKey, anyLevel, Reads | Draws, drawMembers(shard.TypeSortedSet, "withscores")},
 	{"zscan", -3, OneKey, anyLevel, Reads, scan(shard.TypeSortedSet)},
 	{"zinter", -3, CountedKeys, anyLevel, Reads, combineSortedSets(intersect)},
 	{"zunion", -3, CountedKeys, anyLevel, Reads, combineSortedSets(unite)},

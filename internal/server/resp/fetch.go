@@ -1,14 +1,15 @@
 package resp
 
 import (
+	"bytes"
 	"context"
+	"hash/maphash"
 	"math/bits"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/link"
-	"github.com/cascade-kv/cascade/internal/net/poll"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -21,7 +22,7 @@ import (
 
 const (
 	// maxPartKeys keeps a request within what a node answers at once.
-	maxPartKeys = 64
+	maxPartKeys = 192
 	// sharedLook is the longest that a member with all its answers waits for those of the others.
 	sharedLook = 2 * time.Millisecond
 	// fetchLook is the longest that a slow request holds up a later command, or a read of its connection that has ended.
@@ -29,6 +30,8 @@ const (
 	// fetchTimeout keeps a fetch and the flow's DefaultTimeout together within the 5 s of stock clients.
 	fetchTimeout = 400 * time.Millisecond
 )
+
+var rowsSeed = maphash.MakeSeed()
 
 // Fetcher starts requests without a goroutine for each.
 type Fetcher interface {
@@ -43,6 +46,8 @@ type fetch struct {
 	parts  []*part // Those up to their capacity are kept for the next turn.
 	latest []*part // By shard.
 	slots  []slot  // By place in the turn's keys.
+	// rows has, by a hash of a key and its query, the row that it was last given in a part. That is only a hint.
+	rows *[2 * largeTurnKeys]uint16
 
 	open atomic.Int32
 	room atomic.Int64 // For the answers' bytes.
@@ -103,6 +108,7 @@ func (p *part) keep(b []byte) []byte {
 func (t *turn) fetchAll() {
 	f, router := &t.fetch, t.server.opts.Fetcher
 	if f.done == nil {
+		f.rows = new([2 * largeTurnKeys]uint16)
 		f.latest, f.done, f.look = make([]*part, t.server.opts.Shards), make(chan struct{}, 1), time.NewTimer(fetchLook)
 	}
 	room := 0
@@ -139,14 +145,30 @@ func (t *turn) plan(m *member, r *heldRead) {
 		after, maxAge := b.raised(id, r.after, r.maxAge, &m.view)
 		kind := partKind{queries: r.query != nil, ageBits: bits.Len64(uint64(maxAge))}
 		kind.private = r.page != nil || (r.after != 0 || m.view.resumed != nil) && after > b.session.After(id)
-		p := f.partFor(id, kind)
-		req := &p.request
-		req.After, req.MaxAge = max(req.After, after), min(req.MaxAge, maxAge)
-		for i := range step {
-			f.slots = append(f.slots, slot{p, len(req.Keys) + i})
+		s := slot{part: f.partFor(id, kind)}
+		if s.row = len(s.request.Keys); step == 1 && r.repeatable && !kind.private {
+			s.row = f.rowFor(s.part, keys[0].Key, r.query)
 		}
-		r.addTo(req, keys[:step])
+		if s.row == len(s.request.Keys) {
+			r.addTo(&s.request, keys[:step])
+		}
+		s.request.After, s.request.MaxAge = max(s.request.After, after), min(s.request.MaxAge, maxAge)
+		for i := range step {
+			f.slots = append(f.slots, slot{s.part, s.row + i})
+		}
 	}
+}
+
+// rowFor returns the row of an equal read in a part, or else the part's next. So a hot key is read once in a turn.
+func (f *fetch) rowFor(p *part, key []byte, query shard.Command) int {
+	row, req := &f.rows[(maphash.Bytes(rowsSeed, key)+uint64(len(query)))%uint64(len(f.rows))], &p.request
+	if at := int(*row); at < len(req.Keys) && bytes.Equal(req.Keys[at], key) {
+		if query == nil || at < len(req.Queries) && bytes.Equal(req.Queries[at], query) {
+			return at
+		}
+	}
+	*row = uint16(len(req.Keys))
+	return len(req.Keys)
 }
 
 func (f *fetch) partFor(id shard.ID, kind partKind) *part {
@@ -170,7 +192,7 @@ func (f *fetch) partFor(id shard.ID, kind partKind) *part {
 }
 
 func (f *fetch) reset() {
-	const keptPartBytes = 16 << 10
+	const keptPartBytes = 64 << 10
 	for _, p := range f.parts {
 		req := &p.request
 		f.latest[req.Shard], p.earlier, p.served = nil, nil, false
@@ -207,8 +229,8 @@ func (t *turn) awaitParts() {
 			}
 			if waiting--; waiting > 0 {
 				t.answerFetched(m)
+				m.takeAnswered()
 				t.release(m)
-				poll.Go(m.idle.goOn)
 			}
 		}
 	}

@@ -33,6 +33,7 @@ type heldRead struct {
 	after        shard.Position
 	maxAge       time.Duration
 	linearizable bool
+	repeatable   bool // Two of them may have the same reply, as two random draws may not.
 
 	// One of these words the reply. With byKey, that is an array, and reply words each key's element.
 	planned      func(*command.Writer, command.Found)
@@ -70,13 +71,13 @@ func (c *conn) mayHold() bool {
 
 // hold makes a member of a connection whose input starts with reads of the turn's kind, and reports whether it has.
 // The first member gives the turn its kind.
-func (t *turn) hold(c *conn) bool {
+func (t *turn) hold(c *conn, mostKeys int) bool {
 	if c.stream.cursor() == c.unheld || !c.mayHold() {
 		return false
 	}
 	m := member{conn: c, first: len(t.reads)}
 	buf, at, p := c.stream.buf, c.stream.start, &t.names.parser
-	start, mostKeys := c.stream.cursor()-offset(at), c.keysToHold()
+	start := c.stream.cursor() - offset(at)
 	for at < len(buf) && m.keys < mostKeys {
 		used, status := p.next(buf[at:min(len(buf), at+maxHeldBytes)])
 		if status != parsed {
@@ -88,9 +89,11 @@ func (t *turn) hold(c *conn) bool {
 		if keys == 0 {
 			break
 		}
+		if m.n == 0 && mostKeys > 1 { // One of a run tells enough.
+			c.noteSpelling(t.names.cmd, p.args)
+		}
 		at, m.n, m.keys = at+used, m.n+1, m.keys+keys
 	}
-	clear(p.args[:cap(p.args)]) // They would keep the buffer alive.
 	if m.whole = at == len(buf); m.n > 0 {
 		t.members = append(t.members, m)
 	}
@@ -115,7 +118,7 @@ func (t *turn) holdOne(c *conn, a args, end int) int {
 		return 0
 	}
 	first, count := len(t.keys), len(t.reads)
-	t.reads = append(t.reads, heldRead{end: end, first: first, maxAge: c.view.plainAge(), linearizable: !c.view.readOnly})
+	t.reads = append(t.reads, heldRead{end: end, first: first, maxAge: c.view.plainAge(), linearizable: !c.view.readOnly, repeatable: true})
 	r := &t.reads[count]
 	keys := cmd.hold(t, c, cmd, a, r)
 	if count == 0 {
@@ -127,7 +130,6 @@ func (t *turn) holdOne(c *conn, a args, end int) int {
 		t.reads, t.keys = t.reads[:count], t.keys[:first]
 		return 0
 	}
-	c.noteSpelling(cmd, a)
 	return len(keys)
 }
 
@@ -184,7 +186,7 @@ func holdCall(t *turn, c *conn, cmd *handler, a args, r *heldRead) [][]byte {
 func (t *turn) holdQuery(c *conn, call command.Call, r *heldRead) {
 	start := len(t.queries)
 	t.queries = call.Append(t.queries, c.out.Dialect)
-	r.query = slices.Clip(t.queries[start:])
+	r.query, r.repeatable = slices.Clip(t.queries[start:]), !call.Has(command.Draws)
 }
 
 // takeOptions takes those of a CS. read, and reports whether a turn can follow them.

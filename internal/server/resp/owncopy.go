@@ -36,10 +36,10 @@ const sharedRoundWait = 5 * time.Millisecond
 // ownCopy is a turn's memory for reading on a node.
 type ownCopy struct {
 	cache Cache // May be nil.
-	// probes are those of the turn's keys from warmedFrom on.
-	probes     []state.Probe
-	warmedFrom int
-	askedAhead bool // For these probes.
+	// probes are those of the turn's keys from warmedFrom up to warmedTo.
+	probes               []state.Probe
+	warmedFrom, warmedTo int
+	askedAhead           bool // For these probes.
 
 	sighted bool
 	shards  []shard.ID
@@ -50,8 +50,7 @@ type ownCopy struct {
 }
 
 func (t *turn) readQuickly() {
-	o := &t.ownCopy
-	o.sighted = t.server.opts.AwaitSighting == nil || t.alone && t.members[0].sighted == t.arrival
+	t.ownCopy.sighted = t.ownCopy.sighted || t.server.opts.AwaitSighting == nil
 	if t.alone { // Its output must hold only replies that may leave, while it waits.
 		t.awaitSighting()
 	}
@@ -64,9 +63,6 @@ func (t *turn) awaitSighting() {
 	}
 	t.wait(func() { t.server.opts.AwaitSighting(t.server.ctx, t.arrival) })
 	t.ownCopy.sighted = true
-	for i := range t.members {
-		t.members[i].sighted = t.arrival
-	}
 }
 
 // readAtOneInstant answers linearizable reads after one round of proofs. See sharedRead.
@@ -121,7 +117,7 @@ func (t *turn) readOwnCopy() {
 			o.cache.Ask()
 		}
 	}
-	o.probes, o.warmedFrom, o.arena.MemoryOnly = o.probes[:0], 0, !t.alone
+	o.warmedTo, o.arena.MemoryOnly = 0, !t.alone
 	for i := range t.members {
 		m := &t.members[i]
 		if !m.turn.Held() {
@@ -134,7 +130,14 @@ func (t *turn) readOwnCopy() {
 		t.awaitSighting()
 		t.judge()
 	}
-	clear(o.probes[:cap(o.probes)])
+	for i := 0; i < len(t.members) && o.sighted && !t.linearizable; i++ {
+		t.members[i].sighted = t.arrival
+	}
+}
+
+// forget lets go of the members' input.
+func (o *ownCopy) forget() {
+	o.probes = emptied(o.probes)
 	o.request = wire.Request{Keys: emptied(o.request.Keys), Queries: emptied(o.request.Queries)}
 }
 
@@ -159,15 +162,16 @@ func (t *turn) findOwn(m *member, r *heldRead) bool {
 // probe returns those of n keys from a place on. The processor fetches the rows of the keys behind them too.
 func (t *turn) probe(at, n int) []state.Probe {
 	o := &t.ownCopy
-	if at+n > o.warmedFrom+len(o.probes) {
+	if at+n > o.warmedTo {
 		keys := t.keys[at:min(at+state.WarmProbes, len(t.keys))]
-		o.probes, o.warmedFrom, o.askedAhead = slices.Grow(o.probes[:0], state.WarmProbes)[:len(keys)], at, false
+		o.probes = slices.Grow(o.probes[:0], state.WarmProbes)[:max(len(keys), len(o.probes))]
+		o.warmedFrom, o.warmedTo, o.askedAhead = at, at+len(keys), false
 		for i := range keys {
 			o.probes[i].Shard, o.probes[i].Key = keys[i].Shard, keys[i].Key
 		}
-		o.cache.Warm(o.probes)
+		o.cache.Warm(o.probes[:len(keys)])
 	}
-	return o.probes[at-o.warmedFrom:]
+	return o.probes[at-o.warmedFrom : o.warmedTo-o.warmedFrom]
 }
 
 // findRow takes the row of the key at a place from the cache, or reports false.

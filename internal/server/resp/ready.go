@@ -2,14 +2,20 @@ package resp
 
 import (
 	"github.com/cascade-kv/cascade/internal/net/poll"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 // This file is the loop of each processor. It reads the idle connections that have new input, gives their reads to one
 // turn, and sends the replies. It never waits for a client or a disk. A connection with anything else to do goes on
 // by itself, on a goroutine of its own, from where the loop has left its batch.
 
-// These bound how long the first connection of a turn waits for the last, and the turn's memory.
-const maxTurnMembers, maxTurnKeys = 64, 2048
+const (
+	// maxReady bounds how long the first connection that the loop has read waits for the last.
+	maxReady = 64
+	// A node takes quick reads in several small turns, which share a ping. Their memory then stays in the
+	// processor's caches. Other turns are large, since each waits for another node.
+	smallTurnKeys, largeTurnKeys = 256, 2048
+)
 
 // serveReady takes connections that were parked. What it cannot do at once, it leaves to other goroutines.
 func (s *Server) serveReady(ready []*conn) {
@@ -20,37 +26,56 @@ func (s *Server) serveReady(ready []*conn) {
 		}
 		last = work
 	}
-	// Quick reads and linearizable ones take separate turns, since a round may need a trip to another region.
-	var turns [2]*turn
+	// Quick reads take no turn with linearizable ones, since a round may need a trip to another region.
+	quick := s.takeTurn(false)
+	var linearizable *turn
 	for _, c := range ready {
 		if instead := c.takeInput(); instead != nil {
 			start(instead)
 			continue
 		}
-		held := false
-		for i := 0; i < len(turns) && !held && (i == 0 || len(turns[0].members) > 0); i++ {
-			if turns[i] == nil {
-				turns[i] = s.takeTurn(false)
+		switch quick.kindOfInput(c) {
+		case quickReads:
+			quick.waiting = append(quick.waiting, c)
+		case linearizableReads:
+			if linearizable == nil {
+				linearizable = s.takeTurn(false)
 			}
-			if held = turns[i].hold(c); len(turns[i].keys) >= maxTurnKeys {
-				start(turns[i].serveAll)
-				turns[i] = nil
-			}
-		}
-		if !held {
+			linearizable.waiting = append(linearizable.waiting, c)
+		default:
 			start(c.idle.goOn)
 		}
 	}
-	for _, t := range turns {
-		switch {
-		case t == nil:
-		case len(t.members) == 0:
-			t.end()
-		default:
-			start(t.serveAll)
-		}
+	if linearizable != nil {
+		start(linearizable.serveAll)
+	}
+	if len(quick.waiting) > 0 {
+		start(quick.serveAll)
+	} else {
+		quick.end()
 	}
 	last()
+}
+
+// inputKind is what a connection's input starts with.
+type inputKind uint8
+
+const (
+	otherCommands inputKind = iota
+	quickReads
+	linearizableReads
+)
+
+// kindOfInput needs a turn without members, and leaves it so.
+func (t *turn) kindOfInput(c *conn) inputKind {
+	defer t.empty()
+	switch {
+	case !t.hold(c, 1):
+		return otherCommands
+	case t.linearizable:
+		return linearizableReads
+	}
+	return quickReads
 }
 
 // takeInput begins a batch with what a parked connection has been sent. If that cannot be done without a wait, it returns what to call instead.
@@ -70,33 +95,78 @@ func (c *conn) takeInput() (instead func()) {
 	return nil
 }
 
-// serve runs a turn of parked connections, and ends it.
+// serve takes turns for the connections that wait, whose input is all of one kind and has all arrived.
 func (t *turn) serve() {
-	t.stampAll()
-	t.run()
-	for i := range t.members {
-		if m := &t.members[i]; !m.released {
-			t.release(m)
-			m.released = !m.whole || m.answered < m.n || m.closing()
-			if m.released {
-				poll.Go(m.idle.goOn)
-			}
+	t.arrival, t.ownCopy.sighted = clock.Now(), false
+	t.goOn()
+}
+
+// goOn is the rest of serve, from the sending of a turn's replies on.
+func (t *turn) goOn() {
+	for t.sendReplies() {
+		t.empty()
+		if t.admitted == len(t.waiting) {
+			t.end()
+			return
+		}
+		if t.admit(); len(t.members) > 0 {
+			t.run()
+			t.releaseAll()
 		}
 	}
-	t.sendReplies()
 }
 
-// release gives a member back its connection.
-func (t *turn) release(m *member) {
-	m.takeAnswered()
-	if m.released = true; t.linearizable && m.answered < m.n {
-		m.stamp()
+// admit makes members of the next connections that wait.
+func (t *turn) admit() {
+	for ; t.admitted < len(t.waiting) && len(t.keys) < t.mostKeys(); t.admitted++ {
+		c := t.waiting[t.admitted]
+		c.takeOutput()
+		if c.view.arrival = t.arrival; !t.hold(c, c.keysToHold()) { // The arrival is after each has taken its age.
+			poll.Go(c.idle.goOn)
+		}
+	}
+	if rest := t.waiting[t.admitted:]; len(rest) > 0 && t.mostKeys() == largeTurnKeys {
+		next := t.server.takeTurn(false)
+		next.waiting = append(next.waiting, rest...)
+		clear(rest)
+		t.waiting = t.waiting[:t.admitted]
+		poll.Go(next.serveAll)
 	}
 }
 
-// sendReplies ends the batches of the members that have all their replies, and then the turn. If one of them
-// has to wait for its client, this goroutine stays with that one, and another takes the rest.
-func (t *turn) sendReplies() {
+func (t *turn) mostKeys() int {
+	if t.linearizable || t.server.opts.Gateway {
+		return largeTurnKeys
+	}
+	return smallTurnKeys
+}
+
+// releaseAll lets the members go on by themselves that need more than to have their replies sent.
+func (t *turn) releaseAll() {
+	for i := range t.members {
+		m := &t.members[i]
+		if m.released {
+			continue
+		}
+		m.takeAnswered()
+		if !m.whole || m.answered < m.n || m.closing() {
+			t.release(m)
+		}
+	}
+}
+
+// release follows takeAnswered, and has a member go on by itself.
+func (t *turn) release(m *member) {
+	if t.linearizable {
+		m.stamp()
+	}
+	m.released = true
+	poll.Go(m.idle.goOn)
+}
+
+// sendReplies ends the batches of the members that have all their replies. If one of them has to wait for
+// its client, this goroutine stays with that one, and another takes the turn. It then reports false.
+func (t *turn) sendReplies() bool {
 	for t.unsent < len(t.members) {
 		m := &t.members[t.unsent]
 		if t.unsent++; m.released {
@@ -112,12 +182,12 @@ func (t *turn) sendReplies() {
 		switch {
 		case passedOn:
 			c.serveBatches(more)
-			return
+			return false
 		case !more:
 			poll.Go(c.end)
 		case !c.park():
 			poll.Go(c.idle.serveOn)
 		}
 	}
-	t.end()
+	return true
 }

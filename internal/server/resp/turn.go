@@ -7,7 +7,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/admit"
 	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 // A turn answers the reads at the start of some connections' input together. They share a ping (R6) or a round of
@@ -39,7 +38,11 @@ type turn struct {
 	alone   bool
 	arrival shard.Instant
 	place   admit.Turn
-	unsent  int // The first member that sendReplies has not come to.
+
+	// These are for ready.go.
+	waiting  []*conn
+	admitted int // Of those.
+	unsent   int // The first member that sendReplies has not come to.
 
 	// These are what was found for the read in hand.
 	rows      []shard.Row
@@ -54,7 +57,7 @@ type turn struct {
 	ownCopy ownCopy
 	fetch   fetch
 
-	serveAll, passOn func() // These are serve and sendReplies, for other goroutines.
+	serveAll, passOn func() // These are serve and goOn, for other goroutines.
 }
 
 // member is one connection of a turn.
@@ -87,7 +90,7 @@ func (s *Server) takeTurn(alone bool) *turn {
 	t, ok := s.spareTurns.Get().(*turn)
 	if !ok {
 		t = &turn{server: s, place: s.line.Turn(), seen: make([]seenShard, s.opts.Shards)}
-		t.serveAll, t.passOn = t.serve, t.sendReplies
+		t.serveAll, t.passOn = t.serve, t.goOn
 		if s.opts.NewCache != nil {
 			t.ownCopy.cache = s.opts.NewCache()
 		}
@@ -96,11 +99,19 @@ func (s *Server) takeTurn(alone bool) *turn {
 	return t
 }
 
-// end lets go of the members' input, and keeps the turn for another use.
-func (t *turn) end() {
+// empty lets go of the members and their input.
+func (t *turn) empty() {
 	t.members, t.reads, t.keys, t.pages = emptied(t.members), emptied(t.reads), emptied(t.keys), emptied(t.pages)
-	t.queries, t.values = reusable(t.queries), reusable(t.values)
-	t.rows, t.result, t.unsent = emptied(t.rows), result{}, 0
+	t.queries, t.unsent = reusable(t.queries), 0
+}
+
+// end keeps the turn for another use.
+func (t *turn) end() {
+	t.empty()
+	t.waiting, t.admitted = emptied(t.waiting), 0
+	t.rows, t.values, t.result = emptied(t.rows), reusable(t.values), result{}
+	t.names.parser.args = emptied(t.names.parser.args[:cap(t.names.parser.args)])
+	t.ownCopy.forget()
 	t.server.spareTurns.Put(t)
 }
 
@@ -292,11 +303,12 @@ func (m *member) takeAnswered() {
 func (c *conn) answerHeld() bool {
 	t := c.server.takeTurn(true)
 	defer t.end()
-	if !t.hold(c) {
+	if !t.hold(c, c.keysToHold()) {
 		return false
 	}
 	m := &t.members[0]
 	t.arrival, c.out.marksOutages = c.view.arrival, false
+	t.ownCopy.sighted = c.sighted == t.arrival
 	t.run()
 	m.takeAnswered()
 	if t.linearizable {
@@ -310,12 +322,4 @@ func (c *conn) answerHeld() bool {
 	}
 	c.endCommand()
 	return m.answered > 0
-}
-
-// stampAll gives the members one arrival, which is after each has taken its age.
-func (t *turn) stampAll() {
-	t.arrival = clock.Now()
-	for i := range t.members {
-		t.members[i].view.arrival = t.arrival
-	}
 }
