@@ -25,7 +25,7 @@ const (
 	maxPartKeys = 192
 	// sharedLook is the longest that a member with all its answers waits for those of the others.
 	sharedLook = 2 * time.Millisecond
-	// fetchLook is the longest that a slow request holds up a later command, or a read of its connection that has ended.
+	// fetchLook is how long after the last answer a slow request still holds up a later command, or a read of its connection that has ended.
 	fetchLook = 10 * time.Millisecond
 	// fetchTimeout keeps a fetch and the flow's DefaultTimeout together within the 5 s of stock clients.
 	fetchTimeout = 400 * time.Millisecond
@@ -214,6 +214,7 @@ func (t *turn) awaitParts() {
 		period = sharedLook
 	}
 	defer f.look.Stop()
+	open, movedAt := int32(len(f.parts)), clock.Now()
 	for waiting := len(t.members); waiting > 0; {
 		f.look.Reset(period)
 		select {
@@ -221,7 +222,10 @@ func (t *turn) awaitParts() {
 			return
 		case <-f.look.C:
 		}
-		late := clock.Now().Sub(t.arrival) >= fetchLook
+		if now := f.open.Load(); now < open {
+			open, movedAt = now, clock.Now()
+		}
+		late := clock.Now().Sub(movedAt) >= fetchLook // On a server that is only busy, a second try would make things worse.
 		for i := range t.members {
 			m := &t.members[i]
 			if m.released || t.waitsOn(m, late) {
@@ -242,7 +246,7 @@ func (t *turn) awaitParts() {
 	<-f.done
 }
 
-// waitsOn reports that a member lacks answers, and should wait for them. Once they are late, it waits only if that holds
+// waitsOn reports that a member lacks answers, and should wait for them. Once answers have stopped coming, it waits only if that holds
 // nothing up, and none of its requests can be slow because of another member's query.
 func (t *turn) waitsOn(m *member, late bool) bool {
 	var someOpen, someEnded, queries bool
