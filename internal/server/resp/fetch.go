@@ -13,6 +13,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/sys/prefetch"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -269,7 +270,8 @@ func (t *turn) answerFetched(m *member) {
 }
 
 func (t *turn) findFetched(m *member, r *heldRead) bool {
-	for _, s := range t.fetch.slots[r.first:][:r.keys] {
+	for i, s := range t.fetch.slots[r.first:][:r.keys] {
+		t.fetch.warm(r.first + i)
 		if !s.ended.Load() || !s.served {
 			return false
 		}
@@ -281,3 +283,19 @@ func (t *turn) findFetched(m *member, r *heldRead) bool {
 	}
 	return sizeOf(t.rows) <= m.held.free
 }
+
+// warm has the processor fetch what the reads behind a place will need. Their rows lie scattered over the parts.
+func (f *fetch) warm(at int) {
+	const rowsAhead, valuesAhead = 8, 4
+	if at+rowsAhead >= len(f.slots) {
+		return
+	}
+	if s := f.slots[at+rowsAhead]; s.hasRow() {
+		prefetch.Object(&s.rows[s.row])
+	}
+	if s := f.slots[at+valuesAhead]; s.hasRow() {
+		prefetch.Slice(s.rows[s.row].Value)
+	}
+}
+
+func (s slot) hasRow() bool { return s.ended.Load() && s.row < len(s.rows) }

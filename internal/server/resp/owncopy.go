@@ -41,6 +41,7 @@ type ownCopy struct {
 	warmedFrom, warmedTo int
 	askedAhead           bool // For these probes.
 
+	begun   bool // The cache has. The small turns of one arrival share the proofs that it notes.
 	sighted bool
 	shards  []shard.ID
 
@@ -111,8 +112,10 @@ func (t *turn) awaitProofs() {
 func (t *turn) readOwnCopy() {
 	o := &t.ownCopy
 	if o.cache != nil {
-		o.cache.Begin(t.arrival)
-		defer o.cache.End()
+		if !o.begun {
+			o.cache.Begin(t.arrival)
+			o.begun = true
+		}
 		if !o.sighted {
 			o.cache.Ask()
 		}
@@ -135,8 +138,12 @@ func (t *turn) readOwnCopy() {
 	}
 }
 
-// forget lets go of the members' input.
-func (o *ownCopy) forget() {
+// end counts the reads, and lets go of the members' input.
+func (o *ownCopy) end() {
+	if o.begun {
+		o.cache.End()
+		o.begun = false
+	}
 	o.probes = emptied(o.probes)
 	o.request = wire.Request{Keys: emptied(o.request.Keys), Queries: emptied(o.request.Queries)}
 }

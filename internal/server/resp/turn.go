@@ -111,7 +111,7 @@ func (t *turn) end() {
 	t.waiting, t.admitted = emptied(t.waiting), 0
 	t.rows, t.values, t.result = emptied(t.rows), reusable(t.values), result{}
 	t.names.parser.args = emptied(t.names.parser.args[:cap(t.names.parser.args)])
-	t.ownCopy.forget()
+	t.ownCopy.end()
 	t.server.spareTurns.Put(t)
 }
 
@@ -132,7 +132,7 @@ func (t *turn) run() {
 	for i := range t.members {
 		m := &t.members[i]
 		t.numbered++
-		m.reads, m.number, m.repliesStart = t.reads[m.first:][:m.n], t.numbered, len(m.out.Buf)
+		m.reads, m.number = t.reads[m.first:][:m.n], t.numbered
 	}
 	switch {
 	case t.linearizable:
@@ -158,6 +158,7 @@ func (t *turn) wait(call func()) {
 
 // answer writes the replies to a member's first reads. find puts a read's rows and their positions in the turn, or reports false.
 func (t *turn) answer(m *member, find func(*member, *heldRead) bool) {
+	m.repliesStart = len(m.out.Buf) // Only now, since earlier replies may have left while the turn waited.
 	spill := m.out.Spill
 	m.out.Spill = nil // No reply may leave before it has been judged.
 	for i := range m.reads {

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"context"
 	"strings"
 	"sync"
 	"testing"
@@ -50,4 +51,24 @@ func TestHeldReadsKeepTheirPlaces(t *testing.T) {
 			SET a 3 => +OK
 			MGET a b => ['3' '2']`)
 	}
+}
+
+// The earlier reply leaves while the turn waits for its ping, and the turn then takes back its own.
+func TestATurnTakesBackOnlyItsOwnReplies(t *testing.T) {
+	f, sent := newFake(), make(chan struct{})
+	f.run("a=1")
+	_, addr := f.serve(t, Options{
+		ReadOnly: true,
+		NewCache: fakeCache{fakeCluster: f, after: func() {}, stale: func(shard.ID) bool { return true }}.open,
+		AwaitSighting: func(context.Context, shard.Instant) bool {
+			<-sent
+			return true
+		},
+	})
+	c := dial(t, addr)
+	c.send("PING\r\nGET a\r\n")
+	c.expect("the first reply", c.receive(), "+PONG")
+	close(sent)
+	c.expect("the second", c.receive(), "'1'")
+	c.play("PING => +PONG")
 }
