@@ -34,7 +34,7 @@ const (
 
 	// A suspect host is marked after markAfter if it has surelyFactor times the usual contention, and later if it has less.
 	surelyFactor = 3
-	markAfter    = 3 * time.Second
+	markAfter    = 2 * time.Second
 	// markOwnAfter takes the place of markAfter unless other programs take othersShare of the host.
 	// The nodes' own work may be a flood or a recovery, which would follow their roles.
 	markOwnAfter = time.Minute

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -115,11 +116,23 @@ func (r *rollCall) admitSwap(ctx context.Context) error {
 		return errNoRoll
 	}
 	if !r.lastAhead.Load().holdsAt(beginRoll(server), aheadRollLife) {
-		if err := r.call(ctx, server); err != nil {
+		err := r.call(ctx, server)
+		// The swap has waited out an election. Its caller would repeat it only after SwapRepeat, since the old leader never answers.
+		for tries := 0; metElection(err) && tries < callsPerElection; tries++ {
+			err = r.call(ctx, server)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return r.debts.pay(ctx, server) // The leader has answered that call through Raft, so this member knows its debts.
+}
+
+// callsPerElection is how many roll calls one election can fail: a member learns of its leader, and later of its term.
+const callsPerElection = 2
+
+func metElection(err error) bool {
+	return errors.Is(err, etcderrors.ErrLeaderChanged) || errors.Is(err, rpctypes.ErrGRPCLeaderChanged)
 }
 
 // admit is for any call but a swap. Members that have a quorum, and have long been unable to call each other, serve those.

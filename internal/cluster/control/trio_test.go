@@ -26,6 +26,7 @@ type trio struct {
 	logs    string
 	stops   []func()
 	removed []atomic.Bool // Such a member rightly exits once it learns of that.
+	crashed []atomic.Bool // Its etcd was stopped with no handover.
 	servers []atomic.Pointer[etcdserver.EtcdServer]
 }
 
@@ -86,7 +87,7 @@ func (s *trio) start(which ...int) {
 		s.members[i].Members = s.peers()
 		m := s.members[i]
 		s.stops[i] = background(s.t, func(ctx context.Context) {
-			if err := Serve(ctx, m); err != nil && (!s.removed[i].Load() || !errors.Is(err, errNotInvited)) {
+			if err := Serve(ctx, m); err != nil && !s.crashed[i].Load() && (!s.removed[i].Load() || !errors.Is(err, errNotInvited)) {
 				s.t.Error(err)
 			}
 		})

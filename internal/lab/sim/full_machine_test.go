@@ -66,7 +66,7 @@ func TestAMomentOfContentionMovesNothing(t *testing.T) {
 		planner
 		load 50ms
 		contend a 50
-		advance 2s
+		advance 1500ms
 		contend a 0
 		during 20s epoch=1
 	`)
