@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -283,7 +284,8 @@ func (r *Router) takeTurn(s *search, id shard.ID, stalled bool, now shard.Instan
 }
 
 // otherWays returns one way of each kind, since those of a kind tend to fail together: the one that
-// the forwarder has named, a near follower, one in another region, one of the group that the shard is
+// the forwarder has named, a near follower from another zone if there is one,
+// one in another region, one of the group that the shard is
 // leaving or joining, the members, and later any other holder, from a new region if there is one.
 // In a stall, the forwarder has answered for the followers.
 func (r *Router) otherWays(s *search, id shard.ID, stalled bool) (ways []*peer) {
@@ -308,7 +310,9 @@ func (r *Router) otherWays(s *search, id shard.ID, stalled bool) (ways []*peer) 
 	}
 	if f := r.forwardersOf(id); !stalled {
 		if far := r.fitToForward(f.far); !s.way.inLine() || len(far) == 0 { // Its neighbours may have started with it.
-			drawOnce(r.fitToForward(f.near))
+			near := r.fitToForward(f.near)
+			slices.SortStableFunc(near, func(a, b *peer) int { return placement.First(a.Zone != s.way.Zone, b.Zone != s.way.Zone) })
+			drawOnce(near)
 		}
 		drawOnce(r.fitToForward(f.far))
 		drawOnce(r.peersOf(r.Layout().Guests(id)))
