@@ -238,6 +238,10 @@ func (c *call) endRead(r *route.Result, now time.Duration) {
 	if r.Err != nil {
 		return
 	}
+	if zone := c.client.zone; zone != "" {
+		server, _ := c.load.current.Load().Node(r.Node)
+		c.period.recordZone(server.Zone == zone && server.Region == c.client.region, len(c.items))
+	}
 	if c.verb == wire.Get {
 		c.load.checkGet(c.items, &r.Response, c.least)
 	} else {

@@ -30,6 +30,7 @@ const (
 type client struct {
 	lane   int // Of the periods that record its reads.
 	region shard.Region
+	zone   shard.Zone // Only the crowd has one, if the cluster does.
 	submit func(*wire.Request, route.Plan, route.Receiver)
 
 	// own is the one session of a thin client, which also sends its own writes. A busy
@@ -76,7 +77,8 @@ func (l *Load) gather(ctx context.Context) error {
 	dialling, ctx := errgroup.WithContext(ctx)
 	dialling.SetLimit(batchesInFlight)
 	for number := range l.opts.Clients {
-		p := l.newProgram(number, l.homeOf(number, regions))
+		home := l.homeOf(number, regions)
+		p := l.newProgram(number, home, home[number/len(regions)%len(home)].Zone)
 		if pool := pools[p.region]; pool != nil {
 			p.seeds = pool
 		}
@@ -145,9 +147,9 @@ type dialled struct {
 	calls  sync.WaitGroup
 }
 
-func (l *Load) newProgram(number int, home []placement.Node) *program {
+func (l *Load) newProgram(number int, home []placement.Node, zone shard.Zone) *program {
 	p := &program{client: l.newThinClient(number, home[0].Region), current: &dialled{ready: make(chan struct{})}}
-	p.submit, p.opts = p.send, route.Options{Region: p.region, Credentials: l.opts.Credentials}
+	p.submit, p.zone, p.opts = p.send, zone, route.Options{Region: p.region, Zone: zone, Credentials: l.opts.Credentials}
 	for _, i := range rand.Perm(len(home))[:min(len(home), maxSeeds)] {
 		p.seeds = append(p.seeds, home[i].Addr)
 	}

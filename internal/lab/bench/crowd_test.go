@@ -52,6 +52,15 @@ func TestTheCrowdMakesAllWritesAndAFifthOfTheReads(t *testing.T) {
 	}
 }
 
+func TestTheCrowdReadsInItsZones(t *testing.T) {
+	opts := crowdLoad(Plain)
+	opts.CrowdOnly = true
+	r := mustRun(t, (&fakeCluster{zones: 2}).start(t, 4), opts)
+	if z := r.Zones; !r.Passed || z.Own+z.Other != r.Reads.Answered || z.Own < z.Other*2 {
+		t.Fatalf("of %d reads, %+v, with problems %q", r.Reads.Answered, z, r.Problems)
+	}
+}
+
 func TestWrongAnswersToTheCrowdFailTheRun(t *testing.T) {
 	opts := crowdLoad(Murmur)
 	opts.WriteRate, opts.ReadRate, opts.Scratch = 1000, 0, true

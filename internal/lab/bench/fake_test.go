@@ -37,6 +37,7 @@ type fakeCluster struct {
 	layout  placement.Layout
 	shards  []fakeShard
 	far     bool          // The last node is in a region of its own.
+	zones   int           // That the nodes take in turn.
 	joining shard.NodeID  // A newcomer, which refuses every read. May be empty.
 	lie     lie           // May be nil.
 	delay   time.Duration // Of every read that names a least position.
@@ -58,6 +59,9 @@ func (f *fakeCluster) start(t testing.TB, shards int) (addr string) {
 		}
 		id := shard.NodeID(fmt.Sprintf("n%02d", i))
 		f.layout.Nodes = append(f.layout.Nodes, placement.Node{ID: id, Region: "here", Addr: listeners[i].Addr().String()})
+		if f.zones > 0 {
+			f.layout.Nodes[i].Zone = shard.Zone(fmt.Sprint("z", i%f.zones))
+		}
 		f.layout.Groups[0].Nodes = append(f.layout.Groups[0].Nodes, id)
 	}
 	if f.joining != "" {

@@ -19,6 +19,12 @@ type Traffic struct {
 	Latency   Spread  `json:"latency"`
 }
 
+// ZoneReads counts the reads of clients that are in a zone, by where they were served.
+type ZoneReads struct {
+	Own   uint64 `json:"own"`
+	Other uint64 `json:"other"`
+}
+
 // Lag describes the time from a write's acknowledgement to its being readable.
 type Lag struct {
 	Excess  Spread  `json:"excess"`
@@ -36,6 +42,7 @@ type Figures struct {
 	NearExcess  Spread            `json:"near_write_excess,omitzero"` // That of the writers in the primary's region.
 	ByRegion    []RegionWrites    `json:"writes_by_region,omitempty"`
 	Hop         Hop               `json:"hop,omitzero"`
+	Zones       ZoneReads         `json:"zones,omitzero"`
 	WriteGap    Millis            `json:"write_gap_ms"`
 	Lag         Lag               `json:"lag"`
 	AffectedLag Lag               `json:"affected_lag,omitzero"`

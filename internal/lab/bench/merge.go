@@ -49,15 +49,13 @@ func (t *total) add(i *interval, excused []string) {
 	if t.generators++; t.generators == 1 {
 		t.Stage, t.From, t.To = i.Stage, i.From, i.To
 	}
-	if t.Followers == 0 || i.Followers > 0 && i.LeastReads < t.LeastReads {
-		t.LeastReads = i.LeastReads
-	}
 	t.Sums.add(&i.Sums, excused)
 	answered, more := uint64(t.Nodes-t.Servers.Silent), uint64(i.Nodes-i.Servers.Silent)
 	t.Servers.MeanMemory = (t.Servers.MeanMemory*answered + i.Servers.MeanMemory*more) / max(1, answered+more)
 	t.Servers.Silent += i.Servers.Silent
 	t.Servers.add(i.Servers, 1)
-	t.Nodes, t.Followers, t.MostReads = t.Nodes+i.Nodes, t.Followers+i.Followers, max(t.MostReads, i.MostReads)
+	t.Nodes += i.Nodes
+	t.followersReads.add(i.followersReads)
 	t.GeneratorCores, t.Wrong.Count = t.GeneratorCores+i.GeneratorCores, t.Wrong.Count+i.Wrong.Count
 }
 
@@ -171,7 +169,7 @@ func (m *merger) report(totals []*total) *Report {
 	}
 	var sums Sums
 	var taken time.Duration
-	short := 0
+	short, spread := 0, evenness{}
 	for _, t := range totals {
 		taken += t.To - t.From
 	}
@@ -181,12 +179,12 @@ func (m *merger) report(totals []*total) *Report {
 		r.Servers.add(t.Servers, weight)
 		r.Servers.Silent, r.Servers.MeanMemory = max(r.Servers.Silent, t.Servers.Silent), t.Servers.MeanMemory
 		r.GeneratorCores += weight * t.GeneratorCores
-		r.LeastShare += weight * shareOfMean(t.LeastReads, t.Followers, t.Reads.Answered) // No follower's own mean is lower.
-		r.MostShare += weight * shareOfMean(t.MostReads, t.Followers, t.Reads.Answered)
+		spread.add(t.followersReads, t.Reads.Answered)
 		if t.generators < len(m.parts) {
 			short++
 		}
 	}
+	r.LeastShare, r.MostShare = spread.shares()
 	r.Figures = sums.figures(taken.Seconds())
 	if math.Abs(m.portion-1) > 1e-6 {
 		r.Misses = append(r.Misses, fmt.Sprintf("these generators made %s of the load", percent(m.portion)))

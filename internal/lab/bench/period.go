@@ -209,6 +209,16 @@ func (w *Period) recordLag(follower shard.NodeID, excess, oneWay time.Duration, 
 	}
 }
 
+func (w *Period) recordZone(own bool, keys int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if own {
+		w.rest.Zones.Own += uint64(keys)
+	} else {
+		w.rest.Zones.Other += uint64(keys)
+	}
+}
+
 func (w *Period) recordSendDelay(d time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

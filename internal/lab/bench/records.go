@@ -46,12 +46,10 @@ type interval struct {
 	From  time.Duration `json:"from_ns"` // After the start.
 	To    time.Duration `json:"to_ns"`
 	Sums
+	followersReads
 	Nodes          int     `json:"nodes"` // Those that Servers is about.
 	Servers        Servers `json:"servers"`
 	GeneratorCores float64 `json:"generator_cores"`
-	Followers      int     `json:"followers"`
-	LeastReads     uint64  `json:"least_reads"` // Of any of the followers.
-	MostReads      uint64  `json:"most_reads"`
 	Wrong          Wrong   `json:"wrong"` // Since the generator started.
 }
 

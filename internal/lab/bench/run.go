@@ -2,11 +2,8 @@ package bench
 
 import (
 	"context"
-	"slices"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/cluster/survey"
-	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
@@ -39,12 +36,10 @@ func (l *Load) measure(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	least, most, followers := l.followersReads(w, figures.readsByNode, before, after)
-	r := &Report{
-		Setup: l.Setup(), Figures: figures, Servers: ServersBetween(before, after, taken),
-		GeneratorCores: cpu.Seconds() / taken.Seconds(),
-		LeastShare:     shareOfMean(least, followers, figures.Reads.Answered), MostShare: shareOfMean(most, followers, figures.Reads.Answered),
-	}
+	r := &Report{Setup: l.Setup(), Figures: figures, Servers: ServersBetween(before, after, taken), GeneratorCores: cpu.Seconds() / taken.Seconds()}
+	spread := evenness{}
+	spread.add(l.followersReads(w, figures.readsByNode, before, after), figures.Reads.Answered)
+	r.LeastShare, r.MostShare = spread.shares()
 	if l.opts.Burst.wanted() {
 		if r.Burst, err = l.burst(ctx); err != nil {
 			return nil, err
@@ -79,31 +74,4 @@ func (l *Load) watch(ctx context.Context, phase string, w *Period, d time.Durati
 		last = g
 	}
 	return nil
-}
-
-// followersReads returns the fewest and the most reads that a follower served in a period, and the number of
-// followers. One that was a member when the period opened is not judged, since clients spare members.
-// The parts of a pooled load all read from the same followers, so those are asked for their own counts.
-func (l *Load) followersReads(w *Period, byNode map[shard.NodeID]uint64, before, after *survey.Survey) (least, most uint64, followers int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	var reads []uint64
-	for node, since := range l.followsSince {
-		served := byNode[node]
-		if l.opts.Pooled > 0 && l.region != "" {
-			_, counts := Growth(before, after, node)
-			served = counts.Reads
-		}
-		if since <= w.opened {
-			reads = append(reads, served)
-		}
-	}
-	if len(reads) > 0 {
-		least, most = slices.Min(reads), slices.Max(reads)
-	}
-	return least, most, len(l.followsSince)
-}
-
-func shareOfMean(reads uint64, followers int, all uint64) float64 {
-	return float64(reads) * float64(followers) / float64(max(all, 1))
 }

@@ -6,6 +6,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -205,15 +207,27 @@ func TestAFormerMemberIsJudgedFromTheNextPeriod(t *testing.T) {
 	for _, r := range l.view(0).readers[1:] {
 		served[r.node.ID] = 7
 	}
-	if least, _, _ := l.followersReads(w, served, nil, nil); least != 0 {
+	leastIn := func(w *Period) uint64 {
+		return slices.Min(slices.Collect(maps.Values(l.followersReads(w, served, nil, nil).Served)))
+	}
+	if least := leastIn(w); least != 0 {
 		t.Fatalf("a follower served nothing, and the least is %d", least)
 	}
 	l.SetAbsent([]shard.NodeID{former}) // As a member is, it is then not read from.
 	w = l.Open(Focus{})
 	time.Sleep(time.Millisecond)
 	l.SetAbsent(nil)
-	during, _, _ := l.followersReads(w, served, nil, nil)
-	if after, _, _ := l.followersReads(l.Open(Focus{}), served, nil, nil); during != 7 || after != 0 {
+	during := leastIn(w)
+	if after := leastIn(l.Open(Focus{})); during != 7 || after != 0 {
 		t.Fatalf("the least is %d in the period of its return, and then %d", during, after)
+	}
+}
+
+func TestFollowersAreJudgedOverAllIntervalsTogether(t *testing.T) {
+	e := evenness{}
+	e.add(followersReads{2, map[shard.NodeID]uint64{"a": 100, "b": 0}}, 100)
+	e.add(followersReads{2, map[shard.NodeID]uint64{"a": 20, "b": 80}}, 100)
+	if least, most := e.shares(); least != 0.8 || most != 1.2 {
+		t.Errorf("the shares are from %v to %v", least, most)
 	}
 }

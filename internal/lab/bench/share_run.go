@@ -205,7 +205,7 @@ func (r *recorder) close(ctx context.Context, i *interval, final bool) {
 		taken := to.at.Sub(from.at)
 		i.WriteGap, i.Wrong, i.Nodes = MillisOf(gap), l.Wrong(), len(l.readers)
 		i.Servers, i.GeneratorCores = ServersBetween(from.survey, to.survey, taken), (to.cpu-from.cpu).Seconds()/taken.Seconds()
-		i.LeastReads, i.MostReads, i.Followers = l.followersReads(w, i.readsByNode, from.survey, to.survey)
+		i.followersReads = l.followersReads(w, i.readsByNode, from.survey, to.survey)
 		done <- i
 	}()
 }

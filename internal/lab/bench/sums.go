@@ -15,6 +15,7 @@ type Sums struct {
 	WriteExcess histogram         `json:"write_excess"`
 	NearExcess  histogram         `json:"near_excess"` // The part of WriteExcess that started in the primary's region.
 	Hop         hopTally          `json:"hop,omitzero"`
+	Zones       ZoneReads         `json:"zones,omitzero"`
 	SendDelay   histogram         `json:"send_delay"`
 	Pings       histogram         `json:"pings"`
 	Lag         lagTally          `json:"lag"`
@@ -58,6 +59,7 @@ func (s *Sums) add(other *Sums, excused []string) {
 	s.NearExcess.merge(&other.NearExcess)
 	s.addRegions(other)
 	s.Hop.add(&other.Hop)
+	s.Zones.Own, s.Zones.Other = s.Zones.Own+other.Zones.Own, s.Zones.Other+other.Zones.Other
 	s.SendDelay.merge(&other.SendDelay)
 	s.Pings.merge(&other.Pings)
 	s.Lag.add(&other.Lag)
@@ -96,7 +98,7 @@ func (s *Sums) figures(seconds float64) Figures {
 	return Figures{
 		Seconds: seconds, Reads: s.Reads.traffic(seconds), Writes: s.Writes.traffic(seconds),
 		WriteExcess: s.WriteExcess.spread(), NearExcess: s.NearExcess.spread(), WriteGap: s.WriteGap,
-		Hop: s.hop(seconds), Lag: s.Lag.figures(), SendDelay: s.SendDelay.spread(), Pings: s.Pings.spread(),
+		Hop: s.hop(seconds), Zones: s.Zones, Lag: s.Lag.figures(), SendDelay: s.SendDelay.spread(), Pings: s.Pings.spread(),
 		Failures: s.Failures, Failure: s.Failure, ByRegion: s.regionWrites(), readsByNode: s.readsByNode,
 	}
 }
