@@ -40,7 +40,7 @@ func newTrio(t *testing.T) *trio {
 func planTrio(t *testing.T) *trio { return planStore(t, 3) }
 
 func planStore(t *testing.T, size int) *trio {
-	s := &trio{t: t, logs: t.TempDir(), stops: make([]func(), size), removed: make([]atomic.Bool, size), servers: make([]atomic.Pointer[etcdserver.EtcdServer], size)}
+	s := &trio{t: t, logs: t.TempDir(), stops: make([]func(), size), removed: make([]atomic.Bool, size), crashed: make([]atomic.Bool, size), servers: make([]atomic.Pointer[etcdserver.EtcdServer], size)}
 	for i := range s.stops {
 		m := newMember(t, placement.Spec{Nodes: 3, Shards: 1})
 		m.Name, m.started = fmt.Sprint("c", i), func(etcd *embed.Etcd) { s.servers[i].Store(etcd.Server) }
