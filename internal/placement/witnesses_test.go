@@ -30,6 +30,16 @@ func TestASilentNodeIsNoWitnessUntilItAnswers(t *testing.T) {
 	}
 }
 
+func TestNobodyIsExcusedWhileAShardTakesNoWrites(t *testing.T) {
+	m := newModel(t, Spec{Shards: 1, Followers: 3}, planFleet(6, 1, 1))
+	for _, member := range m.layout.Homes[0].Members {
+		m.dead[member] = true
+	}
+	if m.advance(); len(m.layout.Excused) > 0 {
+		t.Errorf("%v are excused", m.layout.Excused)
+	}
+}
+
 func TestRestoresCannotBeRuledOutDuringAnUpgrade(t *testing.T) {
 	l := Layout{Orders: Orders{Levels: shard.OldestLevels}}
 	if err := l.SetRestores(NoRestores); err == nil || l.TrustsDisks() {

@@ -90,13 +90,14 @@ func (e evidence) derive(stopped bool) (shard.Config, error) {
 	if len(blind) >= shard.MinSet && !settled {
 		return shard.Config{}, fmt.Errorf("a write could be on %s alone, which %s; %w", names(blind), e.whyBlind(), errMayLose)
 	}
-	if unheard := e.unheard(); len(unheard) > 0 {
+	mayBeRestored := !e.Layout.TrustsDisks()
+	if unheard := e.unheard(); len(unheard) > 0 && mayBeRestored {
 		return shard.Config{}, fmt.Errorf("its other members have restarted, and only %s could show that their disks were not restored from snapshots; %w", names(unheard), errMayLose)
 	}
 	if len(e.silent) > len(unsealed) && !stopped && !settled {
 		return shard.Config{}, fmt.Errorf("no answer from %s; %w", names(e.silent[:len(e.silent)-len(unsealed)]), errUnconfirmed)
 	}
-	if absent := e.unheardFollowers(blind); len(absent) > 0 {
+	if absent := e.unheardFollowers(blind); len(absent) > 0 && mayBeRestored {
 		return shard.Config{}, fmt.Errorf("nodes have been rebooted, and only %s could show that they were not restored to before it joined them; "+
 			"if its disk is gone, start it with an empty folder. Otherwise %w", names(absent), errMayLose)
 	}

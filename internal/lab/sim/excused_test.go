@@ -65,10 +65,10 @@ func TestS10NobodyIsExcusedWhileTheShardWaits(t *testing.T) {
 func TestS10ThreeWitnessesAlwaysStay(t *testing.T) {
 	tell(t, `
 		cluster nodes=3
-		planner
 		put k=v                  => confirmed
+		excuse c
 		crash c
-		advance 70s
+		advance 10s
 		crash a
 		start c
 		within 10s members=b,c writable=yes
@@ -124,6 +124,11 @@ func TestS10ANodeThatReturnsIsAWitnessAgain(t *testing.T) {
 
 // The followers hear nothing of the config that lists f4, and only its intent tells them that f4 is back.
 func TestS10TheFollowersAreToldBeforeAnExcusedNodeJoins(t *testing.T) {
+	t.Run("as a member at once", func(t *testing.T) { tellOfAnUnseenReturn(t, "") })
+	t.Run("as a witness first", func(t *testing.T) { tellOfAnUnseenReturn(t, "excuse \n within 2s epoch=3") })
+}
+
+func tellOfAnUnseenReturn(t *testing.T, then string) {
 	tell(t, `
 		cluster nodes=7
 		put k=old                => confirmed
@@ -136,6 +141,7 @@ func TestS10TheFollowersAreToldBeforeAnExcusedNodeJoins(t *testing.T) {
 		cut-store f1 f2 f3
 		fill-disk f1 f2 f3
 		start f4
+		`+then+`
 		advance 2s
 		kill c
 		within 10s members=a,b,f4 writable=yes
@@ -146,6 +152,7 @@ func TestS10TheFollowersAreToldBeforeAnExcusedNodeJoins(t *testing.T) {
 		restart-store 2
 		mend
 		start a b c f1 f2 f3
+		excuse f4                # The layout has gone back too.
 		during 30s a,b,c.serving=no
 	`)
 }

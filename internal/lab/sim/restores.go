@@ -53,6 +53,15 @@ func (c *cluster) keepExcusing(draw stream, every time.Duration) {
 	c.excuse(slices.DeleteFunc(slices.Clone(c.nodes), func(*node) bool { return c.mended || !draw.chance(share) }))
 }
 
+// excuseNamed is the command `excuse [NODES]`.
+func (s *story) excuseNamed(args []string) {
+	var nodes []*node
+	for _, list := range args {
+		nodes = append(nodes, s.named(list)...)
+	}
+	s.excuse(nodes)
+}
+
 // excuse does the planner's part for just these nodes.
 func (c *cluster) excuse(nodes []*node) {
 	c.relayout(func(l *placement.Layout) {

@@ -69,17 +69,79 @@ func TestWithoutRestoresRunningNodesStillExposeARestoredStore(t *testing.T) {
 		cluster
 		restores never
 		put k=old                => confirmed
-		isolate a
-		within 5s primary!=a writable=yes
+		isolate a,f2
+		within 5s members=b,c,f1 writable=yes
 		put k=new                => confirmed
-		kill a
-		cut-store b c f1 f2
+		advance 10s
+		cut-store b c f1
 		restart-store 1
-		delay b,c,f1,f2 a 300ms
-		mend-store a
-		start a
-		during 10s a.serving=no
+		mend-store a f2
+		advance 1500ms
+		heal a,f2 b,c,f1
+		advance 5s
+		get a k 0s               => !old
 	`)
+}
+
+// A rebuild of the store believes the members, so the intent must be on the proposer's own disk if few others have it.
+func TestWithoutRestoresALoneMemberSavesItsOwnIntent(t *testing.T) {
+	tell(t, `
+		cluster nodes=9
+		restores never
+		advance 10ms
+		fsync c 1h
+		crash a b f3 f4 f5 f6
+		during 15s members=a,b,c
+	`)
+}
+
+// If c were lost with the store, a rebuild from the others' layout would know nothing of f3 and f4.
+func TestWithoutRestoresAnEarlierNodeStillWitnessesASwap(t *testing.T) {
+	tell(t, `
+		cluster nodes=7
+		restores never
+		holders a,b,c,f1,f2 *
+		within 2s witnesses=a,b,c,f1,f2
+		advance 1s
+		crash a b f1 f2
+		holders * c,f3,f4
+		during 15s members=a,b,c
+		start f1
+		within 10s primary=c writable=yes
+	`)
+}
+
+// All power is lost with the store's data, and one node stays away.
+func TestWithoutRestoresARebuildNeedsNoLossForOneSilentNode(t *testing.T) {
+	for _, gone := range []shard.NodeID{"a", "f2"} {
+		for word, rebuilds := range map[placement.Restores]bool{placement.NoRestores: true, placement.RestoresPossible: false} {
+			c, err := newCluster(1, shape{nodes: 5}, traceOutput(t))
+			if err != nil {
+				t.Fatal(err)
+			}
+			c.sayOfRestores(word)
+			r, l := c.newRebuilder(), c.newLoad(20*time.Millisecond, 10)
+			c.advance(warmUp)
+			l.stopped, c.store.lost = true, true
+			for _, n := range c.nodes {
+				n.cutPower(true)
+			}
+			for _, n := range c.nodes {
+				if n.ID != gone {
+					n.start()
+				}
+			}
+			if c.await(writableWithin, lookEvery, c.store.sound) != rebuilds {
+				t.Errorf("without %s, and with restores %s: the rebuild says %v", gone, word, r.refusal)
+			}
+			if rebuilds {
+				c.requireWrites()
+			}
+			if c.err != nil {
+				t.Error(c.err)
+			}
+		}
+	}
 }
 
 func TestTheWaitsReturnOnceRestoresArePossibleAgain(t *testing.T) {

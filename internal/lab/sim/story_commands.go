@@ -147,7 +147,7 @@ var commands = map[string]func(s *story, args []string){
 	"promote":          func(s *story, _ []string) { s.promote(0) },
 	"allow-one-region": func(s *story, _ []string) { s.allowOneRegion() },
 	"rehost":           func(s *story, args []string) { s.rehost(s.named(args[0])[0], s.named(args[1])[0]) },
-	"excuse":           func(s *story, args []string) { s.excuse(s.named(args[0])) },
+	"excuse":           (*story).excuseNamed,
 	"restores":         func(s *story, args []string) { s.sayOfRestores(placement.Restores(args[0])) },
 	"rename-host":      (*story).renameHost,
 	"drain":            (*story).drain,

@@ -69,7 +69,7 @@ func (c *Core) past(u *unit) *wire.Past {
 	}
 	past := &wire.Past{Seats: c.seatsOf(u), Intent: c.host.Witness.Intent(u.copy.ID), Broken: !u.set.Unbroken()}
 	for _, seat := range past.Seats.Last {
-		if seat.Node == c.host.Self.Node && c.host.Whole(seat.Boot) && u.set.Sure() {
+		if seat.Node == c.host.Self.Node && c.host.Witness.Whole(seat.Boot) && u.set.Sure() {
 			past.Unbroken = seat.Boot
 		}
 	}

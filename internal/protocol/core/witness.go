@@ -100,7 +100,7 @@ func (c *Core) Runs(configs []shard.Config) []shard.BootID {
 		if u := c.unit(config.Shard); u != nil && u.set.MayHaveSeatedAJoiner(config) {
 			return nil
 		}
-		if m, listed := config.Listed(c.host.Self.Node); listed && !slices.Contains(runs, m.Boot) && c.host.Whole(m.Boot) && !c.host.Witness.Forgot() {
+		if m, listed := config.Listed(c.host.Self.Node); listed && !slices.Contains(runs, m.Boot) && c.host.Witness.Whole(m.Boot) && !c.host.Witness.Forgot() {
 			runs = append(runs, m.Boot)
 		}
 	}

@@ -29,11 +29,6 @@ type Witness interface {
 	Confirm(id shard.ID, awayAt shard.Instant)
 }
 
-// Whole reports that the disk has lost nothing of a boot, by the machine's memory or by an operator's word.
-func (h *Host) Whole(boot shard.BootID) bool {
-	return h.Witness.Whole(boot) || h.TrustsDisks && h.Boots.Verified(boot) && !h.Witness.Forgot()
-}
-
 // Held is the config that the control store held after an absence.
 type Held struct {
 	Config shard.Config

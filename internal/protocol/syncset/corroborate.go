@@ -18,8 +18,8 @@ const silentWayOut = "start them, or `cascade remove` those that are gone for go
 
 // Unbroken reports that the copy has forgotten no intent since it last had a proof, or none at all.
 func (s *Set) Unbroken() bool {
-	h := s.host
-	return s.Sure() && (s.copy.IsMember() || s.copy.Anchor() > s.openedAt || h.Whole(s.provenBy) || h.Whole(h.Witness.FirstBoot()))
+	w := s.host.Witness
+	return s.Sure() && (s.copy.IsMember() || s.copy.Anchor() > s.openedAt || w.Whole(s.provenBy) || w.Whole(w.FirstBoot()))
 }
 
 // firstHand reports that a member has spoken since the store's restart, and knew all that the listed run did.
