@@ -19,7 +19,7 @@ const twoOfFiveAreExcused = `
 	put k=old                => confirmed
 	crash f1 f2
 	during 59s witnesses=a,b,c,f1,f2
-	within 3s witnesses=a,b,c
+	within 10s witnesses=a,b,c  # The simulator passes each layout on after a random time.
 	advance 1s
 `
 
@@ -38,13 +38,30 @@ func TestS10ARecoveryWaitsForNoExcusedNode(t *testing.T) {
 	}
 }
 
+// Otherwise its intent would name a config whose witnesses are silent, and everybody would wait for those.
+func TestS10AMemberWithAnOldLayoutCallsNoExcusedNodeBack(t *testing.T) {
+	tell(t, `
+		cluster
+		crash f1 f2
+		excuse f1,f2
+		within 1s witnesses=a,b,c
+		advance 1s
+		crash a b c
+		restart-store
+		start a b c
+		excuse
+		within 10s writable=yes
+	`)
+}
+
 func TestS10MostOfALargeGroupCanBeExcused(t *testing.T) {
 	tell(t, `
 		cluster nodes=20
 		planner
 		put k=v                  => confirmed
 		crash f1 f2 f3 f4 f5 f6 f7 f8 f9 f10 f11
-		advance 62s
+		within 70s epoch=2
+		advance 1s
 		crash *
 		restart-store
 		start a b c f12 f13 f14 f15 f16 f17
@@ -103,7 +120,7 @@ func TestS10ExcusingLowersNoCountThatARebuildReliesOn(t *testing.T) {
 		cluster nodes=9
 		planner
 		crash f3 f4 f5 f6
-		within 63s witnesses=a,b,c,f1,f2
+		within 70s witnesses=a,b,c,f1,f2
 		advance 1s
 		crash a b
 		during 15s members=a,b,c
@@ -115,7 +132,7 @@ func TestS10ExcusingLowersNoCountThatARebuildReliesOn(t *testing.T) {
 func TestS10ANodeThatReturnsIsAWitnessAgain(t *testing.T) {
 	tell(t, twoOfFiveAreExcused+`
 		start f1 f2
-		within 2s witnesses=a,b,c,f1,f2
+		within 10s witnesses=a,b,c,f1,f2
 		advance 1s
 		crash a b
 		within 10s members=c,f1,f2 writable=yes
