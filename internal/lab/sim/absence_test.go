@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -121,7 +122,7 @@ const clocksStepAsThePrimaryDies = `
 `
 
 func TestAShardOutlivesAStepOfItsClocksAsThePrimaryDies(t *testing.T) {
-	tellOfBug(t, "clock-step-and-one-death-strand-a-shard", "cluster"+clocksStepAsThePrimaryDies,
+	tellOfWait(t, knownbug.Always(t, "clock-step-and-one-death-strand-a-shard", unmetClaim), "cluster"+clocksStepAsThePrimaryDies,
 		"within 10s writable=yes", "advance 10s \n start a \n within 10s writable=yes generation=0")
 }
 

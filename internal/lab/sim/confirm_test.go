@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+)
 
 // Rule S19: a member whose machine was away confirms that its config is the last, before it acknowledges or leads.
 
@@ -81,7 +85,7 @@ func TestS19MembersThatWereOnlyAwayGoOn(t *testing.T) {
 }
 
 func TestAMembersAbsenceBesideAnEvictedNodeStopsNoShard(t *testing.T) {
-	tellOfBug(t, "absence-beside-a-dead-node-stops-the-shard", `
+	tellOfWait(t, knownbug.Limit(t, "absence-beside-a-dead-node-stops-the-shard", unmetClaim), `
 		cluster nodes=3
 		kill c
 		advance 7s
@@ -94,7 +98,7 @@ func TestAMembersAbsenceBesideAnEvictedNodeStopsNoShard(t *testing.T) {
 }
 
 func TestAMembersAbsenceBesideADeadNodeStopsNoShard(t *testing.T) {
-	tellOfBug(t, "absence-beside-a-dead-node-stops-the-shard", `
+	tellOfWait(t, knownbug.Limit(t, "absence-beside-a-dead-node-stops-the-shard", unmetClaim), `
 		cluster
 		crash f2
 		advance 1s

@@ -3,6 +3,8 @@ package sim
 import (
 	"strings"
 	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 )
 
 // Rule S10: a recovery with no proof, under a store that has restarted, also hears the followers.
@@ -157,7 +159,7 @@ func TestS10ThreeHostsAreToldAWayOutThatIsOpenToThem(t *testing.T) {
 }
 
 func TestASmallGroupRecoversFromALossOfPowerWithoutADeadFollower(t *testing.T) {
-	tellOfBug(t, "power-loss-waits-for-a-dead-follower", powerLossAfterOneOfThreeDied,
+	tellOfWait(t, knownbug.Limit(t, "power-loss-waits-for-a-dead-follower", unmetClaim), powerLossAfterOneOfThreeDied,
 		"within 10s writable=yes", "advance 10s \n start c \n within 10s writable=yes generation=0")
 }
 

@@ -1,11 +1,15 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+)
 
 // Rule S10, on a member that has restarted and cannot reach the control store, where it would name the runs that it speaks for.
 
 func TestARestartedMemberNeedNotReachARestartedStore(t *testing.T) {
-	tellOfBug(t, "restarted-member-cannot-vouch", `
+	tellOfWait(t, knownbug.Always(t, "restarted-member-cannot-vouch", unmetClaim), `
 		cluster
 		put k=v                  => confirmed
 		advance 3s

@@ -38,6 +38,28 @@ func TestS10ARecoveryWaitsForNoExcusedNode(t *testing.T) {
 	}
 }
 
+// Each of these waits for f2 until that is excused.
+func TestS10AFailoverWaitsForNoExcusedNode(t *testing.T) {
+	for name, fault := range map[string]string{
+		"the primary dies as the store restarts": "crash a \n restart-store",
+		"a member was away, with no store":       "store down \n was-away a",
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, `
+				cluster
+				crash f2
+				excuse f2
+				within 1s witnesses=a,b,c,f1
+				advance 1s
+				`+fault+`
+				advance 3s
+				within 7s writable=yes generation=0
+				put k=v                  => confirmed
+			`)
+		})
+	}
+}
+
 // Otherwise its intent would name a config whose witnesses are silent, and everybody would wait for those.
 func TestS10AMemberWithAnOldLayoutCallsNoExcusedNodeBack(t *testing.T) {
 	tell(t, `

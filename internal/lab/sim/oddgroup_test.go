@@ -1,11 +1,15 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+)
 
 // Rule S10, in a group whose bare majority does not overlap every half, since that is rounded down.
 
 func TestThreeOfFiveFailOverAsTheStoreRestarts(t *testing.T) {
-	tellOfBug(t, "most-nodes-are-not-enough", `
+	tellOfWait(t, knownbug.Limit(t, "most-nodes-are-not-enough", unmetClaim), `
 		cluster
 		put k=v                  => confirmed
 		kill f2

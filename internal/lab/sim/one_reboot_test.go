@@ -1,11 +1,15 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+)
 
 // Rule S10, in a group so small that one member and one follower can witness a swap.
 
 func TestOneRebootBesideADeadFollowerStopsNoShard(t *testing.T) {
-	tellOfBug(t, "one-reboot-beside-a-dead-follower-stops-the-shard", `
+	tellOfWait(t, knownbug.Limit(t, "one-reboot-beside-a-dead-follower-stops-the-shard", unmetClaim), `
 		cluster
 		put k=old                => confirmed
 		crash f2
@@ -56,7 +60,7 @@ func TestS10MembersThatRanOnWaitForTheWitnessOfARestoredOne(t *testing.T) {
 }
 
 func TestARebootedFollowerBesideADeadMemberStopsNoGroupOfFive(t *testing.T) {
-	tellOfBug(t, "rebooted-follower-stops-a-group-of-five", `
+	tellOfWait(t, knownbug.Always(t, "rebooted-follower-stops-a-group-of-five", unmetClaim), `
 		cluster
 		put k=v                  => confirmed
 		advance 3s

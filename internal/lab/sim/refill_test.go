@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+)
 
 // Rule S10, on a node that has lost its disk, and has some of its shards back while it still copies another.
 
@@ -63,7 +67,7 @@ func TestS10AFollowerThatStillCopiesAnotherShardIsAWitness(t *testing.T) {
 }
 
 func TestAnEmptiedFollowerBesideADeadPrimaryStopsNoShard(t *testing.T) {
-	tellOfBug(t, "emptied-follower-beside-a-dead-member-stops-the-shard", `
+	tellOfWait(t, knownbug.Always(t, "emptied-follower-beside-a-dead-member-stops-the-shard", unmetClaim), `
 		cluster
 		put k=v                  => confirmed
 		crash a f1

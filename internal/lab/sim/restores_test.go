@@ -5,14 +5,26 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // Rules S9, S10 and S19 once an operator has ruled restores out.
+
+// tellOfWait is tellOfUnmetClaim for a wait that guards against restores. The claim must hold if those were ruled out.
+func tellOfWait(t *testing.T, bug *knownbug.Bug, setUp, claim, limit string) {
+	t.Helper()
+	tellOfUnmetClaim(t, bug, setUp, claim, limit)
+	cluster, faults, _ := strings.Cut(strings.TrimSpace(setUp), "\n")
+	t.Run("without restores", func(t *testing.T) {
+		tell(t, cluster+"\n restores never \n advance 10ms \n"+faults+"\n"+claim)
+	})
+}
 
 // Each of these waits by default. The shard must go on whether the setting came before the faults or ends the wait.
 func TestWithoutRestoresNoShardWaitsForASilentNode(t *testing.T) {

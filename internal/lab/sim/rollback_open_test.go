@@ -1,9 +1,13 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+)
 
 func TestP5OutlastsAProposerThatDiesBeforeItsSwap(t *testing.T) {
-	tellOfBug(t, "k22-proposer-dies-before-its-swap", `
+	tellOfWait(t, knownbug.Always(t, "k22-proposer-dies-before-its-swap", unmetClaim), `
 		cluster nodes=6
 		store down
 		kill a
@@ -22,7 +26,7 @@ func TestP5OutlastsAProposerThatDiesBeforeItsSwap(t *testing.T) {
 }
 
 func TestP5NeedsOnlyOneMemberAndTwoFollowers(t *testing.T) {
-	tellOfBug(t, "k39-lone-member", `
+	tellOfWait(t, knownbug.Always(t, "k39-lone-member", unmetClaim), `
 		cluster nodes=8
 		kill a b f1 f2 f3
 	`, `
@@ -35,7 +39,7 @@ func TestP5NeedsOnlyOneMemberAndTwoFollowers(t *testing.T) {
 }
 
 func TestP5OutlastsFourHungDisksOfSix(t *testing.T) {
-	tellOfBug(t, "k39-lone-member", `
+	tellOfWait(t, knownbug.Always(t, "k39-lone-member", unmetClaim), `
 		cluster nodes=6
 		load 50ms
 		fsync a,b,f1,f2 1h
@@ -51,7 +55,7 @@ func TestP5OutlastsFourHungDisksOfSix(t *testing.T) {
 }
 
 func TestP5OutlastsTwoMembersThatDieAsTheStoreRestarts(t *testing.T) {
-	tellOfBug(t, "k39-lone-member", `
+	tellOfWait(t, knownbug.Always(t, "k39-lone-member", unmetClaim), `
 		cluster
 		crash a b
 		restart-store

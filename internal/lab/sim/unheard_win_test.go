@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+)
 
 // Rule S10: a swap can take effect although its proposer never hears that it has won.
 
@@ -142,7 +146,7 @@ func TestS10ARebootedJoinerDoesNotStopAFailover(t *testing.T) {
 
 // The first proposal kept c, so it and the joiner are a majority of a config that the store may have forgotten.
 func TestAFailoverOutlastsARebootedJoinerAfterBothSecondariesFailed(t *testing.T) {
-	tellOfBug(t, "rebooted-joiner-waits-for-a-dead-member", `
+	tellOfWait(t, knownbug.Always(t, "rebooted-joiner-waits-for-a-dead-member", unmetClaim), `
 		cluster nodes=6
 		put k=v                  => confirmed
 		advance 3s
@@ -214,7 +218,7 @@ func TestS10AFailoverOutlastsARestartOfTheStoreAndAChangeOfHolders(t *testing.T)
 }
 
 func TestThreeMembersGoOnWithoutTheFollowersOfAnUnsettledSwap(t *testing.T) {
-	tellOfBug(t, "unsettled-swap-waits-for-dead-followers", `
+	tellOfWait(t, knownbug.Always(t, "unsettled-swap-waits-for-dead-followers", unmetClaim), `
 		cluster
 		store parks
 		pause c
