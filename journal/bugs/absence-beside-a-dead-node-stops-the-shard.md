@@ -1,6 +1,6 @@
 # A member's absence beside a dead node stops a small group, if the store cannot speak for it
 
-Status: open.
+Status: a limit, for a dead node's first minute and in a group of three. After that minute the node [is excused](../what-a-recovery-waits-for.md), and `--no-snapshot-restores` ends the wait in any case. The rest of this page is about the limit.
 
 **Found by** the author of [the fix for resumed members](members-resumed-together.md), whose cost it is. Release `c8817e44` went on.
 

@@ -1,6 +1,6 @@
 # A step of the wall clocks as the primary died stranded a shard
 
-Status: open.
+Status: open. [`--no-snapshot-restores`](../what-a-recovery-waits-for.md#without-restores) ends the wait.
 
 **Found by** the tester of the protocol's fixes, on real processes.
 

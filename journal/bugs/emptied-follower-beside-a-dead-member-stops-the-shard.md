@@ -1,6 +1,6 @@
 # An emptied follower beside a dead member stops a small group
 
-Status: open.
+Status: open. [`--no-snapshot-restores`](../what-a-recovery-waits-for.md#without-restores) ends the wait.
 
 **Found by** the tester of histories, on real processes.
 

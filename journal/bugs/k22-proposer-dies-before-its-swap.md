@@ -1,6 +1,6 @@
 # A shard waits for a proposer that died just before the store restarted
 
-Status: open, where no running member is sure to be in the forgotten config.
+Status: open, where no running member is sure to be in the forgotten config. [`--no-snapshot-restores`](../what-a-recovery-waits-for.md#without-restores) ends the wait.
 
 **How it shows.** A node saves an intent and dies, and the store restarts before any other swap. That node may have won a swap that the store forgot, and only it would know, so the shard waits for it although intact members run.
 `status` says so, and `cascade recover --members-stopped --accept-loss` lets a member take over. If the store did not go back, that loses nothing. [An intent that led to no swap is withdrawn](given-up-intent-holds-failover.md), so this takes a change that was still under way, or [a recent one](stale-intent.md).

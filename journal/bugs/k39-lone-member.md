@@ -1,6 +1,6 @@
 # A lone intact member can wait for nodes that are gone
 
-Status: open.
+Status: open. [`--no-snapshot-restores`](../what-a-recovery-waits-for.md#without-restores) ends the wait.
 
 The manual admits it, and the tester of histories showed both forms. In a group of six or more, a member that has lost both others waits unless half of the shard's witnesses run.
 And if a control member restarts before two members have vouched for it, and those die, the third waits. `status` says so in both cases, and names the command that ends the wait.
@@ -31,6 +31,8 @@ A second reader found that this proves some wait, but not these two. A third rea
 | Every follower, after the whole store has restarted | Two members | Evict it before that restart, and on three hosts confirm writes |
 
 In the first two, the store has not restarted yet, but nobody knows that it will not. `TestS10TwoMembersGoOnWithMostNodesAfterARestartOfTheStore` plays their other side.
+
+A node that has been [excused](../what-a-recovery-waits-for.md#excusing-a-silent-node) is no witness when it returns, until a primary has stored that. So a member that loses both others meanwhile waits too, which release `6e8a7280` did not. `TestS10ExcusedNodesWitnessNoSwap` shows it.
 
 A witness must save the intent, so one whose disk hangs counts as down. The tester of the protocol's fixes showed that with four hung disks of six. `status` then says that the nodes answer but have not saved the change, and `TestP5OutlastsFourHungDisksOfSix` shows the wait.
 

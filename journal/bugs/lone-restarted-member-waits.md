@@ -1,6 +1,6 @@
 # After a loss of power, a shard waits for every member
 
-Status: open.
+Status: open. [`--no-snapshot-restores`](../what-a-recovery-waits-for.md#without-restores) ends the wait.
 
 This is the price of [hearing every member](../whole-disks.md). If all members lose power and one stays away, writes do not resume within 10 s. `status` says why, and `cascade recover` goes on in a new generation.
 It needs both of its flags, since it cannot tell a restored disk either. Starting the missing member with an empty folder ends the wait too.

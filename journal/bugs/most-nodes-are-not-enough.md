@@ -1,6 +1,6 @@
 # A shard waits after a restart of the store, although most of its nodes run
 
-Status: open.
+Status: a limit, for a dead node's first minute and in a group of three. After that minute the node [is excused](../what-a-recovery-waits-for.md), and `--no-snapshot-restores` ends the wait in any case. The rest of this page is about the limit.
 
 **Found by** the tester of the core.
 

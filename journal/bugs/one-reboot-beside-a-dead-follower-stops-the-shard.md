@@ -1,6 +1,6 @@
 # One member's reboot beside a dead follower stops a small group
 
-Status: open.
+Status: a limit, for a dead node's first minute and in a group of three. After that minute the node [is excused](../what-a-recovery-waits-for.md), and `--no-snapshot-restores` ends the wait in any case. The rest of this page is about the limit.
 
 **Found by** the tester of the fixes to the core, on real processes. It is a cost of [the fix for a loss](rollback-past-a-killed-member.md), and release `c8817e44` went on within 5 s.
 

@@ -1,6 +1,6 @@
 # A small group waits for a dead follower after a loss of power
 
-Status: open.
+Status: a limit, for a dead node's first minute and in a group of three. After that minute the node [is excused](../what-a-recovery-waits-for.md), and `--no-snapshot-restores` ends the wait in any case. The rest of this page is about the limit.
 
 **Found by** the tester of the protocol's fixes, on real processes.
 

@@ -1,6 +1,6 @@
 # A rebooted follower beside a dead member stops a group of five
 
-Status: open.
+Status: open. [`--no-snapshot-restores`](../what-a-recovery-waits-for.md#without-restores) ends the wait.
 
 **Found by** the tester of the fixes to the core, on real processes, in four runs of four. Release `c8817e44` went on in two of two. It is a cost of [the fix for a loss](rollback-past-a-killed-member.md).
 

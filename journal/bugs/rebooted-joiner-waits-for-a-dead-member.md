@@ -1,6 +1,6 @@
 # A shard waits for a dead member, if a rebooted joiner could have gone on with it
 
-Status: open.
+Status: open. [`--no-snapshot-restores`](../what-a-recovery-waits-for.md#without-restores) ends the wait.
 
 **Found by** working out what is left of [a wider wait](rebooted-joiner-stops-failover.md), and shown in the simulator. It is a cost of [the fix for the heir of an unheard win](heir-of-an-unheard-win-goes-back.md).
 

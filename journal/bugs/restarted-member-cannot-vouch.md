@@ -1,6 +1,6 @@
 # A restarted member that cannot reach a restarted store stops a failover
 
-Status: open.
+Status: open. [`--no-snapshot-restores`](../what-a-recovery-waits-for.md#without-restores) ends the wait.
 
 **Found by** the stories of [a member that still copies another shard](rebuilding-member-blocks-failover.md). It has been shown only in the simulator.
 

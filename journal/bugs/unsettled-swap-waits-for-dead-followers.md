@@ -1,6 +1,6 @@
 # All three members wait for dead followers, if the store restarted during a swap
 
-Status: open.
+Status: open. [`--no-snapshot-restores`](../what-a-recovery-waits-for.md#without-restores) ends the wait.
 
 **Found by** the tester of the core's fixes, on real processes, in two runs of two. It is a cost of [the fix for unheard wins](unheard-win-is-forgotten.md).
 

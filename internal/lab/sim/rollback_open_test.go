@@ -39,7 +39,7 @@ func TestP5NeedsOnlyOneMemberAndTwoFollowers(t *testing.T) {
 }
 
 func TestP5OutlastsFourHungDisksOfSix(t *testing.T) {
-	tellOfWait(t, knownbug.Always(t, "k39-lone-member", unmetClaim), `
+	tellOfBug(t, "k39-lone-member", `
 		cluster nodes=6
 		load 50ms
 		fsync a,b,f1,f2 1h
