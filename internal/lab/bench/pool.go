@@ -3,12 +3,10 @@ package bench
 import (
 	"fmt"
 	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
-	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -63,10 +61,46 @@ func (p *pool) frames() (frames uint64) {
 	return frames
 }
 
+// burstReads is how many pooled reads in a row come from one client, as for one page that it shows. Its session then stays in the processor's cache.
+const burstReads = 8
+
+// readBurst is the client of a stream's pooled reads.
+type readBurst struct {
+	from *client
+	left int
+}
+
+func (b *readBurst) client(s *source) *client {
+	if b.left == 0 {
+		b.from, b.left = s.load.crowd.draw(s.rng, s.due).pooled, burstReads
+	}
+	b.left--
+	return b.from
+}
+
 // standIns returns how many stand-ins a region needs here, so that those of all generators have one stream for each follower.
 func (s scope) standIns(region shard.Region) int {
-	nodes := slices.DeleteFunc(slices.Clone(s.nodes), func(n placement.Node) bool { return n.Region != region })
-	return max(1, int(math.Round(float64(len(nodes))/float64(s.groups()))))
+	member := map[shard.NodeID]bool{}
+	for _, home := range s.layout.Homes {
+		for _, node := range home.Members {
+			member[node] = true
+		}
+	}
+	var all, followers, own float64
+	for _, n := range s.layout.Nodes {
+		if n.Region == region {
+			all++
+			if !member[n.ID] {
+				followers++
+			}
+		}
+	}
+	for _, n := range s.nodes {
+		if n.Region == region {
+			own++
+		}
+	}
+	return max(1, int(math.Round(own/all*followers/float64(s.groups()))))
 }
 
 // poolCrowd gives each of the crowd's clients a twin, which sends through a stand-in of its region.

@@ -70,9 +70,9 @@ func TestPooledPartsGiveEachFollowerAboutOneStream(t *testing.T) {
 			t.Errorf("the parts survey %d of %d nodes, and make %v of the load", len(surveyed), c.nodes, portion)
 		}
 		for id, g := range whole.EachGroup {
-			perNode, load := float64(streams[id])/float64(len(g.Nodes)), loads[id]*float64(len(whole.Groups))
-			if perNode < 0.9 || perNode > 1.4 || math.Abs(load-1) > 0.05 {
-				t.Errorf("with %d nodes, group %d has %.2f streams a node, and %.2f times the mean load", c.nodes, id, perNode, load)
+			perFollower, load := float64(streams[id])/float64(len(g.Nodes)-3), loads[id]*float64(len(whole.Groups))
+			if perFollower < 0.9 || perFollower > 1.4 || math.Abs(load-1) > 0.05 {
+				t.Errorf("with %d nodes, group %d has %.2f streams a follower, and %.2f times the mean load", c.nodes, id, perFollower, load)
 			}
 		}
 	}

@@ -55,7 +55,7 @@ func (l *Load) startStreams(ctx context.Context, writes, reads float64, at aim, 
 					s.drawPooled()
 					l.workload.write(s)
 				} else {
-					s.pooled = onBeat
+					s.pooled = false
 					l.workload.read(s)
 				}
 			})
