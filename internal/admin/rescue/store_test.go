@@ -119,7 +119,7 @@ func (l *lab) survey() *survey.Survey {
 }
 
 // healthy requires a warning for each control member that is down, and no other problem.
-func (l *lab) healthy() {
+func (l *lab) healthy(addedAndDown ...string) {
 	l.t.Helper()
 	var down []string
 	for i, member := range l.Controls {
@@ -127,6 +127,7 @@ func (l *lab) healthy() {
 			down = append(down, l.ControlAddrs[i])
 		}
 	}
+	down = append(down, addedAndDown...)
 	l.await(fmt.Sprint("no problems but the control members ", down), func() bool {
 		return slices.EqualFunc(l.survey().Problems(), down, func(p survey.Problem, addr string) bool {
 			return p.What == "cannot reach the control member at "+addr
@@ -138,14 +139,14 @@ func (l *lab) healthy() {
 func (l *lab) primary() *devcluster.Node { return l.Node(l.survey().Config(0).Primary().Node) }
 
 // failOver shows that the store takes swaps.
-func (l *lab) failOver() {
+func (l *lab) failOver(addedAndDown ...string) {
 	l.t.Helper()
-	l.healthy()
+	l.healthy(addedAndDown...)
 	old := l.primary()
 	old.Kill()
 	l.writesGoOn()
 	must(l.t, old.Restart())
-	l.healthy()
+	l.healthy(addedAndDown...)
 }
 
 // cascade runs a command against the control store.
@@ -386,8 +387,15 @@ func TestMembersAreAddedAndReplaced(t *testing.T) {
 	})
 	start("d", d)
 	l.voters(3)
+	listen := stranger.Argv[slices.Index(stranger.Argv, "--listen")+1]
+	l.await("every node to know the added member", func() bool {
+		return !slices.ContainsFunc(l.Nodes, func(n *devcluster.Node) bool {
+			learned, _ := os.ReadFile(filepath.Join(n.Dir, "control-addresses"))
+			return !strings.Contains(string(learned), listen)
+		})
+	})
 	stranger.Kill()
-	l.failOver()
+	l.failOver(listen)
 }
 
 // startEtcd runs an etcd with its default settings.
