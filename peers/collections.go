@@ -275,13 +275,32 @@ func (r *collectionRig) writer(ctx context.Context, users []*user, commands func
 
 // loop makes one run of closed loops. A read's processor time is the follower's, and a write's is that of all servers.
 func (r *collectionRig) loop(ctx context.Context, name string, run, loops int, start func() (looper, error)) error {
-	g, w := newLedger(), period{warmUp / 2, warmUp/2 + r.duration(writesDuration)}
+	pids, rate := r.site.pids(), writesPerSecond
+	if _, follower := r.redisFollower(r.site); slices.Contains(collectionReads, name) {
+		pids, rate = []int{follower}, readsPerSecond
+	}
+	perSecond, cores, err := r.runLoops(ctx, run, loops, pids, start)
+	if err == nil {
+		r.record(result{Case: caseCollections + " " + name, entrant: r.entrant, Run: run, Figures: figures{rate: perSecond, serverMicros: cores * 1e6 / max(perSecond, 1)}})
+	}
+	return err
+}
+
+// runLoops returns the rate of some closed loops, and the cores that some processes have used meanwhile.
+func (l *lab) runLoops(ctx context.Context, run, loops int, pids []int, start func() (looper, error)) (perSecond, cores float64, _ error) {
+	steps := make([]looper, loops)
+	for i := range steps {
+		var err error
+		if steps[i], err = start(); err != nil {
+			return 0, 0, err
+		}
+	}
+	g, w := newLedger(), period{warmUp / 2, warmUp/2 + l.duration(writesDuration)}
 	var all errgroup.Group
 	var answered atomic.Int64
-	for i := range loops {
-		step, err := start()
-		all.Go(func() error {
-			for rng := r.newRand(run, i); err == nil && g.now() < w.to; {
+	for i, step := range steps {
+		all.Go(func() (err error) {
+			for rng := l.newRand(run, i); err == nil && g.now() < w.to; {
 				var n int
 				if n, err = step(rng); w.holds(g.now()) {
 					answered.Add(int64(n))
@@ -290,14 +309,7 @@ func (r *collectionRig) loop(ctx context.Context, name string, run, loops int, s
 			return err
 		})
 	}
-	pids, rate := r.site.pids(), writesPerSecond
-	if _, follower := r.redisFollower(r.site); slices.Contains(collectionReads, name) {
-		pids, rate = []int{follower}, readsPerSecond
-	}
-	cores, _ := w.watch(ctx, g, pids...)
+	cores, _ = w.watch(ctx, g, pids...)
 	err := all.Wait()
-	if perSecond := float64(answered.Load()) / w.seconds(); err == nil {
-		r.record(result{Case: caseCollections + " " + name, entrant: r.entrant, Run: run, Figures: figures{rate: perSecond, serverMicros: cores * 1e6 / max(perSecond, 1)}})
-	}
-	return err
+	return float64(answered.Load()) / w.seconds(), cores, err
 }

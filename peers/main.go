@@ -32,10 +32,11 @@ const (
 	caseReads       = "reads"
 	caseCosts       = "costs"
 	caseCollections = "collections"
+	caseLimiter     = "limiter"
 	caseGap         = "gap"
 )
 
-var allCases = []string{caseSlice, casePeak, caseWrites, caseDeepWrites, caseOneWriter, caseReads, caseCosts, caseCollections, caseGap}
+var allCases = []string{caseSlice, casePeak, caseWrites, caseDeepWrites, caseOneWriter, caseReads, caseCosts, caseCollections, caseLimiter, caseGap}
 
 const (
 	// clientHold is how long Cascade's client holds a busy connection's reads.
@@ -192,6 +193,7 @@ func run(ctx context.Context, args []string) error {
 	l.measureReads(ctx)
 	l.measureCosts(ctx)
 	l.measureCollections(ctx)
+	l.measureLimiter(ctx)
 	l.measureGaps(ctx)
 	l.report.printSummary(l.out)
 	if o.json {

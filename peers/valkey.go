@@ -177,7 +177,7 @@ func (c *valkeyCluster) write(ctx context.Context, conn *respConn, turn chan pac
 		batch = c.gather(ctx, &pace, batch[:0])
 		turn <- pace
 		if broken == nil && len(batch) > 0 { // After an error, replies would be matched wrongly.
-			broken = commit(conn, batch)
+			broken = c.commit(conn, batch)
 		}
 		for _, w := range batch {
 			w.done(broken)
@@ -200,7 +200,7 @@ func (c *valkeyCluster) gather(ctx context.Context, pace *pacer, batch []set) []
 }
 
 // commit sends a batch of SETs and then, once they are answered, one WAITAOF.
-func commit(conn *respConn, batch []set) error {
+func (c *valkeyCluster) commit(conn *respConn, batch []set) error {
 	replies := 0
 	for _, w := range batch {
 		if replies += max(1, len(w.commands)); w.commands == nil {
@@ -218,11 +218,7 @@ func commit(conn *respConn, batch []set) error {
 			return err
 		}
 	}
-	for {
-		if durable, err := awaitAOF(conn); durable || err != nil {
-			return err
-		}
-	}
+	return c.awaitDurable(conn)
 }
 
 // awaitAOF gives up after a millisecond. A secondary that reads a write together
