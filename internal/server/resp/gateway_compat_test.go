@@ -101,6 +101,9 @@ func TestStockClientsNoticeNoNodesDeath(t *testing.T) {
 	keep(count(t, *python, "counting.py", portOf(addr)))
 	keep(count(t, "node", "counting.js", portOf(addr)))
 	keep(countWithGoRedis(t, addr))
+	keep(count(t, *python, "locking.py", portOf(addr)))
+	keep(count(t, "node", "locking.js", portOf(addr)))
+	keep(count(t, "go", "-C", "redsync", "run", ".", portOf(addr)))
 	awaitRounds := func() {
 		for _, rounds := range counters {
 			before := rounds.Load()
