@@ -57,19 +57,22 @@ type Options struct {
 	// add`. Each new connection reads it again, so its files can be replaced while
 	// the program runs. Leave it empty for a cluster without credentials.
 	Credentials string
+	// Database is that of the client's sessions. Session.In reaches any other.
+	Database Database
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use, and a
 // program needs only one. Its data methods are those of its default Session.
 type Client struct {
 	*Session
-	router  *route.Router
-	birth   route.Birth
-	grown   atomic.Bool    // The birth lowers no read's age any more.
-	born    *route.Moment  // Just after the birth, for tokens of many shards.
-	start   *route.Session // Positions from after the birth, for tokens.
-	shards  int
-	timeout time.Duration
+	router   *route.Router
+	birth    route.Birth
+	grown    atomic.Bool    // The birth lowers no read's age any more.
+	born     *route.Moment  // Just after the birth, for tokens of many shards.
+	start    *route.Session // Positions from after the birth, for tokens.
+	shards   int
+	database Database
+	timeout  time.Duration
 
 	keepsBarriersUntil atomic.Int64 // A shard.Instant. See barrierRest.
 
@@ -89,7 +92,7 @@ func Dial(ctx context.Context, addr string, opts Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{router: router, birth: birth, born: route.NameMoment(), shards: router.Layout().Shards(), timeout: opts.Timeout}
+	c := &Client{router: router, birth: birth, born: route.NameMoment(), shards: router.Layout().Shards(), timeout: opts.Timeout, database: opts.Database}
 	c.Session, c.start = c.NewSession(), c.NewSession().seen
 	c.listening = newListening(router)
 	return c, nil
@@ -110,9 +113,6 @@ func (c *Client) Nodes() []Node { return slices.Clone(c.router.Layout().Nodes) }
 
 // Shards returns the number of shards, which never changes.
 func (c *Client) Shards() int { return c.shards }
-
-// ShardOf returns the shard that holds key.
-func (c *Client) ShardOf(key string) ShardID { return shard.Of([]byte(key), c.shards) }
 
 // Location says which nodes hold a shard.
 type Location struct {

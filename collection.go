@@ -136,6 +136,9 @@ func query[T any](ctx context.Context, s *Session, w words, opts []ReadOption, c
 	if err := s.client.require(ctx, call.Command); err != nil {
 		return Found[T]{}, err
 	}
+	if err := s.storeAll(call.Keys); err != nil {
+		return Found[T]{}, err
+	}
 	req := wire.Request{
 		Verb: wire.Get, Shard: shard.Of(call.Keys[0], s.client.shards), Keys: call.Keys, Queries: []shard.Command{call.Append(nil, shard.RESP2)},
 	}

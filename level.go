@@ -38,7 +38,10 @@ func (c *Client) require(ctx context.Context, cmd *command.Command) error {
 }
 
 // newestOf returns the command that needs the highest level among those that ops run, or nil.
-func newestOf(ops []Op) (newest *command.Command) {
+func (s *Session) newestOf(ops []Op) (newest *command.Command) {
+	if s.database != 0 {
+		newest = selecting
+	}
 	for i := range ops {
 		if cmd := command.Of(&ops[i].op); cmd != nil && (newest == nil || cmd.Level > newest.Level) {
 			newest = cmd

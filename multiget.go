@@ -69,6 +69,10 @@ func (s *Session) multiGet(keys []string, plan route.Plan, opts []ReadOption, do
 	text, encoded, places := []byte(strings.Join(keys, "")), make([][]byte, len(keys)), make([]place, len(keys))
 	for i, key := range keys {
 		encoded[i], text = text[:len(key)], text[len(key):]
+		if encoded[i], err = s.store(encoded[i]); err != nil {
+			done(nil, err)
+			return nil
+		}
 		g.items[i].Key, places[i] = key, placeOf(shard.Of(encoded[i], s.client.shards), i)
 	}
 	slices.Sort(places)

@@ -98,9 +98,10 @@ var emptyName = shard.NameRequest(nil)
 
 // Op is one step of a Batch.
 type Op struct {
-	op  shard.Op
-	id  setting[shard.RequestID]
-	bad *wire.Refusal // Why it is invalid, or nil.
+	op      shard.Op
+	id      setting[shard.RequestID]
+	bad     *wire.Refusal // Why it is invalid, or nil.
+	flushes bool          // It stands for the deletion of its session's database.
 }
 
 // noVersion is a version that no key has, present or absent.

@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -127,6 +128,7 @@ type getter struct {
 	keys [1][]byte
 	key  string
 	done func(Item, error)
+	bad  error // Why the key cannot be read.
 }
 
 var getters = sync.Pool{New: func() any { return new(getter) }}
@@ -135,6 +137,7 @@ var getters = sync.Pool{New: func() any { return new(getter) }}
 func (s *Session) newGetter(key string, req *wire.Request) *getter {
 	g := getters.Get().(*getter)
 	g.key, g.keys[0] = key, append(g.keys[0][:0], key...)
+	g.bad = s.storeAll(g.keys[:])
 	req.Verb, req.Shard, req.Keys = wire.Get, shard.Of(g.keys[0], s.client.shards), g.keys[:]
 	return g
 }
@@ -153,7 +156,7 @@ func (s *Session) Get(ctx context.Context, key string, opts ...ReadOption) (Item
 	g := s.newGetter(key, &req)
 	defer getters.Put(g)
 	plan, err := s.prepare(&req, s.client.plan(ctx), opts)
-	if err != nil {
+	if err = cmp.Or(g.bad, err); err != nil {
 		return Item{}, err
 	}
 	result := s.client.router.Do(ctx, &req, plan)
@@ -167,7 +170,7 @@ func (s *Session) GetAsync(key string, done func(Item, error), opts ...ReadOptio
 	var req wire.Request
 	g := s.newGetter(key, &req)
 	plan, err := s.prepare(&req, route.Plan{Timeout: s.client.timeout}, opts)
-	if err != nil {
+	if err = cmp.Or(g.bad, err); err != nil {
 		done(Item{}, err)
 		return
 	}

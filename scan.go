@@ -15,7 +15,7 @@ const defaultPageRows = 1000
 
 // Range selects keys in order.
 type Range struct {
-	Prefix  string // Must hold a whole {tag}.
+	Prefix  string // In database 0, it must hold a whole {tag}.
 	From    string // Exclusive. Empty starts at the first key, or with Reverse the last.
 	Limit   int    // Rows in a page: 1,000 by default, 10,000 at most.
 	Reverse bool
@@ -30,10 +30,19 @@ type Page struct {
 	Node     NodeID // Who answered.
 }
 
-func (s *Session) scanRequest(r Range) *wire.Request {
-	return &wire.Request{Verb: wire.Scan, Shard: s.client.ShardOf(r.Prefix), Range: shard.Range{
-		Prefix: []byte(r.Prefix), From: []byte(r.From), Limit: cmp.Or(r.Limit, defaultPageRows), Reverse: r.Reverse,
+func (s *Session) scanRequest(r Range, plan route.Plan, opts []ReadOption) (*wire.Request, route.Plan, error) {
+	prefix, err := s.store([]byte(r.Prefix))
+	if err != nil {
+		return nil, plan, err
+	}
+	req := &wire.Request{Verb: wire.Scan, Shard: shard.Of(prefix, s.client.shards), Range: shard.Range{
+		Prefix: prefix, Limit: cmp.Or(r.Limit, defaultPageRows), Reverse: r.Reverse,
 	}}
+	if r.From != "" {
+		req.Range.From, _ = s.database.Store([]byte(r.From))
+	}
+	plan, err = s.prepare(req, plan, opts)
+	return req, plan, err
 }
 
 func pageOf(r *route.Result) (Page, error) {
@@ -48,16 +57,16 @@ func pageOf(r *route.Result) (Page, error) {
 	}
 	keys.Grow(size)
 	for i, row := range r.Response.Rows {
-		keys.Write(row.Key)
-		page.Rows[i] = rowOf(keys.String()[keys.Len()-len(row.Key):], row)
+		name := shard.NameOf(row.Key)
+		keys.Write(name)
+		page.Rows[i] = rowOf(keys.String()[keys.Len()-len(name):], row)
 	}
 	return page, nil
 }
 
 // Scan reads one page. For the next, set From to this page's last key.
 func (s *Session) Scan(ctx context.Context, r Range, opts ...ReadOption) (Page, error) {
-	req := s.scanRequest(r)
-	plan, err := s.prepare(req, s.client.plan(ctx), opts)
+	req, plan, err := s.scanRequest(r, s.client.plan(ctx), opts)
 	if err != nil {
 		return Page{}, err
 	}
@@ -67,8 +76,7 @@ func (s *Session) Scan(ctx context.Context, r Range, opts ...ReadOption) (Page, 
 
 // ScanAsync is to Scan what GetAsync is to Get.
 func (s *Session) ScanAsync(r Range, done func(Page, error), opts ...ReadOption) {
-	req := s.scanRequest(r)
-	plan, err := s.prepare(req, route.Plan{Timeout: s.client.timeout}, opts)
+	req, plan, err := s.scanRequest(r, route.Plan{Timeout: s.client.timeout}, opts)
 	if err != nil {
 		done(Page{}, err)
 		return

@@ -10,8 +10,14 @@ import (
 // shard, so its reads never go backwards and always show its own writes. It is
 // safe for concurrent use, holds no connection and needs no closing.
 type Session struct {
-	client *Client
-	seen   *route.Session
+	client   *Client
+	database Database
+	*sessionState
+}
+
+// sessionState is what a session has in all databases.
+type sessionState struct {
+	seen *route.Session
 	// looksBack says that seen may have a position from before the client's start: that
 	// of a feed's event, or the first outcome of a repeated write.
 	looksBack atomic.Bool
@@ -19,7 +25,7 @@ type Session struct {
 
 // NewSession returns an empty session that shares the client's connections.
 func (c *Client) NewSession() *Session {
-	return &Session{client: c, seen: route.NewSession(c.router.Layout().Cluster, c.shards)}
+	return &Session{client: c, database: c.database, sessionState: &sessionState{seen: route.NewSession(c.router.Layout().Cluster, c.shards)}}
 }
 
 // Token exports the session as a short URL-safe string, for Resume in any
@@ -32,7 +38,7 @@ func (c *Client) NewSession() *Session {
 func (s *Session) Token(keys ...string) string {
 	shards := make([]ShardID, len(keys))
 	for i, key := range keys {
-		shards[i] = s.client.ShardOf(key)
+		shards[i] = s.ShardOf(key)
 	}
 	return s.client.pastBarrier(s.coveringStart(shards), shards).Token(shards...)
 }

@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"math/rand/v2"
@@ -14,7 +15,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// Feed selects the writes that Watch yields.
+// Feed selects the writes that Watch yields. In a numbered database those are all of its own, and only After is given.
 type Feed struct {
 	Tag   string   // Only changes under this tag, given without braces. It implies the shard.
 	Shard ShardID  // Without a Tag: every change in this shard, for the admin token only.
@@ -28,7 +29,7 @@ type ChangeKind = shard.EffectKind
 const (
 	KeyPut     ChangeKind = shard.Put
 	KeyDeleted ChangeKind = shard.Delete
-	TagDeleted ChangeKind = shard.DeleteTag // Key is the tag.
+	TagDeleted ChangeKind = shard.DeleteTag // Key is the tag. It is empty if the whole Database was flushed.
 	// ExpiryChanged gives a string of over 1 KiB a new ExpiresAt. It has no Value, since that stays as it was.
 	// A shorter string comes whole, as a KeyPut.
 	ExpiryChanged ChangeKind = shard.SetExpiry
@@ -39,6 +40,7 @@ const (
 // Change is one effect of a write.
 type Change struct {
 	Kind      ChangeKind
+	Database  Database
 	Key       string
 	Value     []byte
 	ExpiresAt time.Time // Zero means never.
@@ -64,7 +66,7 @@ func (s *Session) Head(ctx context.Context, id ShardID) (Position, error) {
 	if int(id) >= s.client.shards {
 		return 0, invalid("there is no shard %d; the cluster has %d", id, s.client.shards)
 	}
-	item, err := s.Type(ctx, string(shard.KeyIn(id, s.client.shards)), MaxAge(0))
+	item, err := s.In(0).Type(ctx, string(shard.KeyIn(id, s.client.shards)), MaxAge(0))
 	return item.Position, err
 }
 
@@ -91,7 +93,13 @@ func (s *Session) follow(ctx context.Context, feed Feed, opts []ReadOption, yiel
 		return invalid("a tag is given without braces, and has at most %d bytes", shard.MaxKeyBytes)
 	}
 	req := wire.Request{Verb: wire.Follow, Shard: feed.Shard, Tag: []byte(feed.Tag)}
-	if feed.Tag != "" {
+	if s.database != 0 {
+		if _, err := s.store(nil); err != nil || feed.Tag != "" {
+			return cmp.Or(err, invalid("only database 0 has feeds by tag"))
+		}
+		req.Tag = s.database.Tag()
+	}
+	if len(req.Tag) > 0 {
 		req.Shard = shard.OfTag(req.Tag, s.client.shards)
 	}
 	timeout := route.DefaultTimeout
@@ -144,7 +152,8 @@ func changesOf(entry shard.Entry, tag []byte) []Change {
 		if !e.Under(tag) {
 			continue
 		}
-		change := Change{Kind: e.Kind, Key: string(e.Key), Value: e.Value, ExpiresAt: timeOf(e.ExpiresAt)}
+		database, name := e.Place()
+		change := Change{Kind: e.Kind, Database: database, Key: string(name), Value: e.Value, ExpiresAt: timeOf(e.ExpiresAt)}
 		if e.Type.IsCollection() {
 			change.Kind, change.Type, change.Size, change.Whole, change.Removed = MembersChanged, e.Type, e.Size, e.Whole, Reply(e.Removed).Strings()
 			for _, m := range e.Members {

@@ -58,7 +58,7 @@ func (f *clusterFlag) explain(err error) error {
 // withClient makes a command's RunE out of a function that needs a client.
 func (f *clusterFlag) withClient(run func(*cobra.Command, *cascade.Client, []string) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
-		client, err := cascade.Dial(cmd.Context(), f.seeds(), cascade.Options{Credentials: f.credentials})
+		client, err := cascade.Dial(cmd.Context(), f.seeds(), cascade.Options{Credentials: f.credentials, Database: databaseOf(cmd)})
 		if err != nil {
 			return f.explain(err)
 		}

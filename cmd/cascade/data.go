@@ -17,6 +17,7 @@ import (
 func newDataCommands() []*cobra.Command {
 	commands := []*cobra.Command{newGetCommand(), newPutCommand(), newDelCommand(), newScanCommand(), newWatchCommand()}
 	for _, cmd := range commands {
+		addDatabaseFlag(cmd, "the `number` of the database")
 		for _, name := range []string{"if-version", "id", "ttl", "after", "max-age", "local", "from", "limit", "shard"} {
 			if flag := cmd.Flags().Lookup(name); flag != nil {
 				flag.Value, flag.DefValue = &soleValue{Value: flag.Value}, "" // Each default is zero, which the help leaves out.

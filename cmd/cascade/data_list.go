@@ -116,11 +116,12 @@ func readAhead[T any](ctx context.Context, values iter.Seq2[T, error], ahead int
 
 func newWatchCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "watch {TAG | --shard N}",
+		Use:   "watch {TAG | --shard N | --database N}",
 		Short: "Print changes as they commit",
 		Long: `Print each change under a tag, or in a whole shard, until interrupted. A line
 has the position, then "put", "del" or "del-tag", the key, and a put's value.
 If only the lifetime of a value of over 1 KiB changes, it has "expire" and the new end.
+The emptying of a database has "flush" and its number.
 
 A change to a collection has lines of "put-member" and "del-member". If they follow
 "new-hash", "new-set" or "new-zset", they are all of its members.` + listingHelp,
@@ -130,8 +131,12 @@ A change to a collection has lines of "put-member" and "del-member". If they fol
 	id := cmd.Flags().Uint16("shard", 0, "watch this whole shard")
 	after := cmd.Flags().Uint64("after", 0, "start just past this position (default: now)")
 	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
-		if cmd.Flags().Changed("shard") == (len(args) == 1) || len(args) == 1 && args[0] == "" {
-			return errors.New("give either a tag or --shard")
+		chosen := len(args) + min(int(databaseOf(cmd)), 1)
+		if cmd.Flags().Changed("shard") {
+			chosen++
+		}
+		if chosen != 1 || len(args) == 1 && args[0] == "" {
+			return errors.New("give either a tag or --shard, or --database with a number above 0")
 		}
 		return nil
 	}
@@ -143,6 +148,9 @@ A change to a collection has lines of "put-member" and "del-member". If they fol
 			}
 			feed.Shard = client.ShardOf(feed.Tag)
 		}
+		if databaseOf(cmd) != 0 {
+			feed.Shard = client.ShardOf("")
+		}
 		if !cmd.Flags().Changed("after") {
 			if feed.After, err = client.Head(cmd.Context(), feed.Shard); err != nil {
 				return err
@@ -151,7 +159,7 @@ A change to a collection has lines of "put-member" and "del-member". If they fol
 		fmt.Fprintf(cmd.ErrOrStderr(), "watching shard %d after position %d\n", feed.Shard, feed.After)
 		for event, err := range client.Watch(cmd.Context(), feed) {
 			if err == nil {
-				err = printEvent(cmd.OutOrStdout(), event)
+				err = printEvent(cmd.OutOrStdout(), event, databaseOf(cmd))
 			}
 			if err != nil && cmd.Context().Err() == nil {
 				return err

@@ -19,6 +19,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/admin/migrate"
 	"github.com/cascade-kv/cascade/internal/admin/rdb"
 	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/sys/textfile"
@@ -45,6 +46,7 @@ type redisSource struct {
 	sentinels                  []string
 	follow, isPrimary          bool
 	database                   uint32
+	into                       databaseFlag
 }
 
 func newRedisSource(cmd *cobra.Command) *redisSource {
@@ -52,6 +54,7 @@ func newRedisSource(cmd *cobra.Command) *redisSource {
 	flags.StringVar(&s.from, "from", "", "an RDB file, or the `URL` redis[s]://[USER:PASSWORD@]HOST:PORT; $REDISCLI_AUTH may give the password")
 	flags.BoolVar(&s.follow, "follow", false, "go on with the server's changes until interrupted")
 	flags.Uint32Var(&s.database, "database", 0, "the `number` of the source's database (default the URL's, or 0)")
+	flags.Var(&s.into, "into", "the `number` of the database of Cascade that gets its keys")
 	flags.StringArrayVar(&s.sentinels, "from-sentinel", nil, "the `URL` of a Sentinel that watches the server, once for each, or none; $CASCADE_SENTINEL_AUTH may give the password")
 	flags.BoolVar(&s.isPrimary, "from-is-primary", false, "your word that the programs write to this source, and that no other server has taken its place")
 	flags.StringVar(&s.ca, "from-ca", "", "`file` with the authority of the server's certificate (default the system's)")
@@ -65,7 +68,7 @@ func (s *redisSource) live() bool { return strings.Contains(s.from, "://") }
 
 func (s *redisSource) check(cmd *cobra.Command, args []string) error {
 	switch flags := cmd.Flags(); {
-	case s.from == "" && (flags.Changed("from") || flags.Changed("database")):
+	case s.from == "" && (flags.Changed("from") || flags.Changed("database") || flags.Changed("into")):
 		return errors.New("--from must name an RDB file or a server's URL")
 	case s.from != "" && (len(args) > 0 || flags.Changed("from-line")):
 		return errors.New("--from takes no file of JSON Lines, and no --from-line")
@@ -85,7 +88,7 @@ func (s *redisSource) options(cmd *cobra.Command, target *clusterFlag, cluster *
 	awaitStrays := sync.OnceValue(func() error { return cluster.AwaitStrays(context.WithoutCancel(ctx)) })
 	go awaitStrays() //nolint:errcheck // The first commit gets the error.
 	o := migrate.Options{
-		Shards: cluster.Shards(), Database: rdb.Database(s.database), Progress: cmd.ErrOrStderr(), Keys: cmd.OutOrStdout(),
+		Shards: cluster.Shards(), Database: rdb.Database(s.database), Into: shard.Database(s.into), Progress: cmd.ErrOrStderr(), Keys: cmd.OutOrStdout(),
 		Commit: func(ctx context.Context, ops []shard.Op) (shard.Outcome, shard.Position, error) {
 			if err := awaitStrays(); err != nil {
 				return shard.Outcome{}, 0, err
@@ -99,7 +102,7 @@ func (s *redisSource) options(cmd *cobra.Command, target *clusterFlag, cluster *
 					seeds += "," + node.Addr
 				}
 			}
-			return cascade.Dial(ctx, seeds, cascade.Options{Credentials: target.credentials, Timeout: route.MaxWriteTimeout})
+			return cascade.Dial(ctx, seeds, cascade.Options{Credentials: target.credentials, Timeout: route.MaxWriteTimeout, Database: cascade.Database(s.into)})
 		},
 		AskTime: cluster.AskTime,
 		Now:     func() shard.WallTime { return cmp.Or(router.TimeOfDay(0), clock.Wall()) },
@@ -108,7 +111,9 @@ func (s *redisSource) options(cmd *cobra.Command, target *clusterFlag, cluster *
 	if result.Err != nil {
 		return o, result.Err
 	}
-	o.Level = level
+	if o.Level = level; s.into != 0 && level < shard.Level5 {
+		return o, command.ErrLevel("--into", shard.Level5)
+	}
 	return o, nil
 }
 

@@ -27,6 +27,7 @@ longer --timeout.`,
 	cluster := newClusterFlag(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	timeout := cmd.Flags().Duration("timeout", 2*time.Second, "the longest that the command may take")
+	addDatabaseFlag(cmd, "the `number` of the key's database")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *timeout < 2*locateSpare {
 			return fmt.Errorf("--timeout must be at least %v, not %v", 2*locateSpare, *timeout)
@@ -41,7 +42,8 @@ longer --timeout.`,
 		defer router.Close()
 		ctx, cancel = context.WithTimeout(ctx, max(time.Until(end)-locateSpare, 2*router.Reach()))
 		defer cancel()
-		id := shard.Of([]byte(args[0]), router.Layout().Shards())
+		key, _ := databaseOf(cmd).Store([]byte(args[0]))
+		id := shard.Of(key, router.Layout().Shards())
 		answers := survey.UnderNewest(ctx, router, func(ctx context.Context, router *route.Router) *survey.Survey { return survey.Shard(ctx, router, id) })
 		if len(answers.Status) == 0 {
 			holder := router.Layout().Holders(id)[0]

@@ -16,6 +16,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/admin/backup"
 	"github.com/cascade-kv/cascade/internal/admin/depot"
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 type restoreFlags struct {
@@ -41,13 +42,14 @@ lists what it would change, and at a terminal asks before it does.` + destinatio
 	cmd.Flags().BoolVar(&f.check, "check", false, "only check the backup, which needs no cluster")
 	cmd.Flags().StringVar(&f.at, "at", "", "the `time` to restore to, in RFC 3339 or Unix seconds")
 	cmd.Flags().StringVar(&f.tag, "tag", "", "restore only this `tag`, given without braces")
-	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "with --tag, only list what would change")
-	cmd.Flags().BoolVar(&f.yes, "yes", false, "with --tag, do not ask at a terminal")
-	cmd.MarkFlagsMutuallyExclusive("check", "tag", "begin", "group")
+	addDatabaseFlag(cmd, "restore only the database with this `number`, as --tag does for a tag")
+	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "with --tag or --database, only list what would change")
+	cmd.Flags().BoolVar(&f.yes, "yes", false, "with --tag or --database, do not ask at a terminal")
+	cmd.MarkFlagsMutuallyExclusive("check", "tag", "database", "begin", "group")
 	restore := newClusterFlag(cmd).withBulk(f.run)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if f.dryRun && !cmd.Flags().Changed("tag") {
-			return errors.New("--dry-run needs --tag; --check reads a whole backup and changes nothing")
+		if f.dryRun && !restoresPart(cmd) {
+			return errors.New("--dry-run needs --tag or --database; --check reads a whole backup and changes nothing")
 		}
 		if !f.check {
 			return restore(cmd, args)
@@ -96,7 +98,7 @@ func (f *restoreFlags) run(cmd *cobra.Command, cluster *backup.Cluster, args []s
 	var done backup.Loaded
 	switch {
 	case err != nil:
-	case cmd.Flags().Changed("tag"):
+	case restoresPart(cmd):
 		return f.restoreTag(cmd, cluster, from)
 	case f.begin:
 		if err = cluster.BeginRestore(cmd.Context(), from, f.resume); err == nil {
@@ -111,14 +113,27 @@ func (f *restoreFlags) run(cmd *cobra.Command, cluster *backup.Cluster, args []s
 	return "restored " + describeLoaded(done), err
 }
 
-func (f *restoreFlags) restoreTag(cmd *cobra.Command, cluster *backup.Cluster, from backup.Origin) (string, error) {
+func restoresPart(cmd *cobra.Command) bool {
+	return cmd.Flags().Changed("tag") || cmd.Flags().Changed("database")
+}
+
+func (f *restoreFlags) plan(cmd *cobra.Command, cluster *backup.Cluster, from backup.Origin) (_ *backup.TagPlan, part string, _ error) {
+	if cmd.Flags().Changed("database") {
+		plan, err := cluster.PlanDatabase(cmd.Context(), from, databaseOf(cmd))
+		return plan, fmt.Sprint("database ", databaseOf(cmd)), err
+	}
 	plan, err := cluster.PlanTag(cmd.Context(), from, f.tag)
+	return plan, "the tag " + printable(f.tag), err
+}
+
+func (f *restoreFlags) restoreTag(cmd *cobra.Command, cluster *backup.Cluster, from backup.Origin) (string, error) {
+	plan, part, err := f.plan(cmd, cluster, from)
 	if err != nil {
 		return "", err
 	}
 	list := func(verb string, keys []string) int {
 		for _, key := range keys {
-			fmt.Fprintf(cmd.OutOrStdout(), "%-7s %s\n", verb, printable(key))
+			fmt.Fprintf(cmd.OutOrStdout(), "%-7s %s\n", verb, printable(string(shard.NameOf([]byte(key)))))
 		}
 		return len(keys)
 	}
@@ -133,7 +148,7 @@ func (f *restoreFlags) restoreTag(cmd *cobra.Command, cluster *backup.Cluster, f
 	if err := plan.Apply(cmd.Context()); err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("restored the tag %s", printable(f.tag)), nil
+	return "restored " + part, nil
 }
 
 func confirm(cmd *cobra.Command) bool {

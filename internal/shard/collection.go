@@ -64,7 +64,7 @@ func (e ElementKey) Valid() bool {
 	}
 	owner := int(binary.BigEndian.Uint16(e))
 	name := len(e) - ownerLengthBytes - owner
-	return owner <= MaxKeyBytes && name >= 0 && name <= MaxElementNameBytes
+	return owner <= MaxKeyBytes+DatabaseBytes && name >= 0 && name <= MaxElementNameBytes
 }
 
 // Prefix returns what all of the collection's element keys start with.

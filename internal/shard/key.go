@@ -37,7 +37,7 @@ type Key struct {
 }
 
 // Tag returns what stands between a key's first '{' and the next '}', or nil
-// if that is missing or empty.
+// if that is missing or empty. The keys of a numbered Database have its tag.
 func Tag(key []byte) []byte {
 	open := bytes.IndexByte(key, '{')
 	if open < 0 {
@@ -46,6 +46,9 @@ func Tag(key []byte) []byte {
 	rest := key[open+1:]
 	if end := bytes.IndexByte(rest, '}'); end > 0 {
 		return rest[:end]
+	}
+	if InDatabase(key) {
+		return tagInPrefix(key)
 	}
 	return nil
 }

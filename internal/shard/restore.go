@@ -11,7 +11,9 @@ import (
 const RestorePrefix = "cascade:restoring:"
 
 // Reserved reports that a key is a restore's own.
-func Reserved(key []byte) bool { return bytes.HasPrefix(key, []byte(RestorePrefix)) }
+func Reserved(key []byte) bool {
+	return bytes.HasPrefix(key, []byte(RestorePrefix)) && !InDatabase(key)
+}
 
 // RestoreLock returns the key that reserves a shard for a restore's writes.
 func RestoreLock(id ID, shards int) []byte {

@@ -37,11 +37,11 @@ func (r *Request) Check(shards int) *Refusal {
 }
 
 func (r *Request) checkKey(key []byte, home shard.ID) *Refusal {
-	if len(key) > shard.MaxKeyBytes {
-		return ErrKeySize(len(key))
+	if len(key) > shard.MaxKeyBytes && len(shard.NameOf(key)) > shard.MaxKeyBytes {
+		return ErrKeySize(len(shard.NameOf(key)))
 	}
 	if home != r.Shard {
-		return Refuse(Invalid, "key %q is in shard %d, not %d; give the keys a common {tag}", key, home, r.Shard)
+		return Refuse(Invalid, "key %q is in shard %d, not %d; give the keys a common {tag}, or use a numbered database", shard.NameOf(key), home, r.Shard)
 	}
 	return nil
 }

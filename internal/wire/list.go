@@ -30,7 +30,7 @@ func OnlyType(t shard.Type) TypeSet { return 1 << (t &^ shard.Large) }
 func (s TypeSet) Has(t shard.Type) bool { return s&OnlyType(t) != 0 }
 
 // ErrAllKeys refuses a List without a Prefix.
-var ErrAllKeys = Refuse(NoPerm, "listing or counting all keys needs the admin token; SCAN with a MATCH that starts with a whole {tag} does not")
+var ErrAllKeys = Refuse(NoPerm, "listing or counting all keys needs the admin token; SCAN with a MATCH that starts with a whole {tag} does not, nor does a numbered database")
 
 func (c *codec) listing(l *Listing) {
 	c.bytes(&l.Prefix)
@@ -53,8 +53,8 @@ func (c *codec) listed(r *Response) {
 func (r *Request) checkListing(shards int) *Refusal {
 	const maxPlaceBytes = 3 * shard.MaxKeyBytes // It holds a key and its tag.
 	switch l := r.Listing; {
-	case len(l.Pattern) > shard.MaxKeyBytes:
-		return Refuse(TooLarge, "a pattern has %d bytes; the limit is %d", len(l.Pattern), shard.MaxKeyBytes)
+	case len(shard.NameOf(l.Pattern)) > shard.MaxKeyBytes:
+		return Refuse(TooLarge, "a pattern has %d bytes; the limit is %d", len(shard.NameOf(l.Pattern)), shard.MaxKeyBytes)
 	case len(l.From) > maxPlaceBytes || l.Limit < 0 || l.Limit > shard.MaxPageRows:
 		return Refuse(Invalid, "a listing's place or limit is out of range")
 	case len(l.Prefix) == 0:

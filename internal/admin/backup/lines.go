@@ -33,7 +33,11 @@ type Line int64
 
 // appendLine adds an item as one line of JSON.
 func appendLine(dst []byte, row item) []byte {
-	if dst = appendField(append(dst, '{'), "key", row.Key); row.Type.IsCollection() {
+	dst = append(dst, '{')
+	if database := shard.DatabaseOf(row.Key); database != 0 {
+		dst = append(strconv.AppendInt(append(dst, `"database":`...), int64(database), 10), ',')
+	}
+	if dst = appendField(dst, "key", shard.NameOf(row.Key)); row.Type.IsCollection() {
 		dst = appendMembers(dst, row)
 	} else {
 		dst = appendField(append(dst, ','), "value", row.Value)
@@ -56,6 +60,7 @@ func appendField(dst []byte, name string, b []byte) []byte {
 // record is a line. encoding/json would not do to read it, since that silently
 // replaces invalid UTF-8 and lone surrogates, and takes a field twice.
 type record struct {
+	Database    wholeNumber    `json:"database"`
 	Key         *string        `json:"key"`
 	KeyBase64   *string        `json:"key_base64"`
 	Value       *string        `json:"value"`
@@ -97,6 +102,9 @@ func parseRecord(line []byte) (row item, err error) {
 	if row.Key, err = parseField("key", r.Key, r.KeyBase64, shard.MaxKeyBytes); err != nil {
 		return row, err
 	}
+	if row.Key, err = storedKey(int64(r.Database), row.Key); err != nil {
+		return row, err
+	}
 	if r.Type != "" || r.Members != nil || r.Continues {
 		err = r.parseMembers(&row)
 	} else {
@@ -114,6 +122,19 @@ func parseRecord(line []byte) (row item, err error) {
 		}
 	}
 	return row, nil
+}
+
+var errDatabase = fmt.Errorf(`"database" must be a whole number from 0 to %d`, shard.Databases-1)
+
+func storedKey(database int64, name []byte) ([]byte, error) {
+	if database < 0 || database >= shard.Databases {
+		return nil, errDatabase
+	}
+	key, ok := shard.Database(database).Store(name)
+	if !ok {
+		return nil, fmt.Errorf("the key %.100q is Cascade's own", name)
+	}
+	return key, nil
 }
 
 func parseField(name string, text, encoded *string, limit int) (b []byte, err error) {
@@ -159,13 +180,15 @@ func explainJSON(err error) error {
 	}
 	switch field := meaning.JSONPointer.LastToken(); {
 	case errors.Is(err, json.ErrUnknownName):
-		return fmt.Errorf("unknown field %.40q; the fields are key, value, key_base64, value_base64 and expires_at_ms, and in a collection type, members and continues", field)
+		return fmt.Errorf("unknown field %.40q; the fields are key, value, key_base64, value_base64, expires_at_ms and database, and in a collection type, members and continues", field)
 	case field == "":
 		return errors.New("a line must hold one JSON object")
 	case field == "expires_at_ms":
 		return fmt.Errorf("%q must be a whole number of milliseconds since 1970", field)
 	case field == "members" || meaning.JSONPointer.Parent().LastToken() == "members":
 		return errors.New(`"members" must be a list of objects, such as [{"name":"a"}]`)
+	case field == "database":
+		return errDatabase
 	case field == "score":
 		return errors.New(`"score" must be a number, "inf" or "-inf"`)
 	case field == "continues":

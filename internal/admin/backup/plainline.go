@@ -15,9 +15,11 @@ import (
 // a backup has. It costs a fraction of parseRecord, to which it leaves any other line and every error.
 func parsePlainLine(line []byte) (it item, ok bool) {
 	p := plainLine{rest: line, text: make([]byte, 0, len(line))}
-	it.Key = p.field(`{"key":`, `{"key_base64":"`, shard.MaxKeyBytes)
+	database, opened := p.opening()
+	name := p.field(`"key":`, `"key_base64":"`, shard.MaxKeyBytes)
 	it.Value = p.field(`,"value":`, `,"value_base64":"`, shard.MaxValueBytes)
-	if it.Key == nil || it.Value == nil {
+	it.Key, ok = database.Store(name)
+	if !opened || name == nil || it.Value == nil || !ok {
 		return it, false
 	}
 	if !p.skip(`,"expires_at_ms":`) {
@@ -39,6 +41,20 @@ func (p *plainLine) skip(prefix string) (found bool) {
 		p.rest = p.rest[len(prefix):]
 	}
 	return found
+}
+
+// opening takes what comes before the key.
+func (p *plainLine) opening() (_ shard.Database, ok bool) {
+	if !p.skip(`{"database":`) {
+		return 0, p.skip("{")
+	}
+	digits, rest, _ := bytes.Cut(p.rest, []byte(","))
+	n, err := strconv.ParseUint(string(digits), 10, 16)
+	if err != nil || digits[0] == '0' || n >= shard.Databases {
+		return 0, false
+	}
+	p.rest = rest
+	return shard.Database(n), true
 }
 
 // field returns nil unless one of the two forms comes next.

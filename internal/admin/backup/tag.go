@@ -16,7 +16,7 @@ import (
 
 // TagPlan is what putting one tag back would change in a live cluster.
 type TagPlan struct {
-	Added, Replaced, Deleted []string // Keys, in order.
+	Added, Replaced, Deleted []string // Stored keys, in order.
 	Unchanged                int
 
 	cluster  *Cluster
@@ -77,12 +77,24 @@ func (c *Cluster) PlanTag(ctx context.Context, from Origin, tag string) (*TagPla
 	if tag == "" || strings.Contains(tag, "}") || len(tag) > shard.MaxKeyBytes {
 		return nil, fmt.Errorf("a tag is given without braces, and has 1 to %d bytes", shard.MaxKeyBytes)
 	}
+	return c.plan(ctx, from, []byte(tag), fmt.Sprintf("the tag %.100q had no key then, so nothing was changed; `cascade del --tag` deletes a tag", tag))
+}
+
+// PlanDatabase is PlanTag for all of a numbered database.
+func (c *Cluster) PlanDatabase(ctx context.Context, from Origin, database shard.Database) (*TagPlan, error) {
+	if database == 0 || database >= shard.Databases {
+		return nil, fmt.Errorf("the databases that can be restored alone are 1 to %d", shard.Databases-1)
+	}
+	return c.plan(ctx, from, database.Tag(), fmt.Sprintf("database %d had no key then, so nothing was changed; FLUSHDB empties a database", database))
+}
+
+func (c *Cluster) plan(ctx context.Context, from Origin, tag []byte, ifEmpty string) (*TagPlan, error) {
 	s, err := from.open(ctx, noCut)
 	if err != nil {
 		return nil, err
 	}
 	defer s.close()
-	p := &TagPlan{cluster: c, tag: []byte(tag), wanted: newTagRows([]byte(tag))}
+	p := &TagPlan{cluster: c, tag: tag, wanted: newTagRows(tag)}
 	part, present := shard.OfTag(p.tag, len(s.manifest.Shards)), newTagRows(p.tag)
 	if err := s.check(ctx, []shard.ID{part}, c.progress); err != nil {
 		return nil, err
@@ -91,7 +103,7 @@ func (c *Cluster) PlanTag(ctx context.Context, from Origin, tag string) (*TagPla
 		return nil, err
 	}
 	if len(p.wanted.items) == 0 { // A slip in the tag or the time must not delete a user.
-		return nil, fmt.Errorf("the tag %.100q had no key then, so nothing was changed; `cascade del --tag` deletes a tag", tag)
+		return nil, errors.New(ifEmpty)
 	}
 	id := shard.OfTag(p.tag, c.shards)
 	read, err := c.readShard(ctx, id, present)

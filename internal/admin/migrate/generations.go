@@ -37,7 +37,7 @@ func (g *generations) written() []shard.ID {
 func (j *job) checkGeneration(ctx context.Context, client *cascade.Client, id shard.ID) error {
 	var item cascade.Item
 	if err := outlast(ctx, func() (err error) {
-		item, err = client.Type(ctx, string(shard.KeyIn(id, j.Shards)))
+		item, err = client.In(0).Type(ctx, string(shard.KeyIn(id, j.Shards)))
 		return err
 	}); err != nil {
 		return fmt.Errorf("cannot read shard %d of Cascade: %w", id, err)

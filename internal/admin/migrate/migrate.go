@@ -31,9 +31,10 @@ type Options struct {
 	// AskTime reads that clock afresh, from a node that another host agrees with. Only FromServer calls it.
 	AskTime func(context.Context) (shard.WallTime, error)
 
-	Database rdb.Database // The one to copy.
-	Progress io.Writer    // Gets a line a second.
-	Keys     io.Writer    // Gets a line for each key that is left out or differs.
+	Database rdb.Database   // The one to copy.
+	Into     shard.Database // Where to. It is also that of the client from Dial.
+	Progress io.Writer      // Gets a line a second.
+	Keys     io.Writer      // Gets a line for each key that is left out or differs.
 }
 
 // Result is what an import has done.

@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -37,6 +38,9 @@ func (j *job) newRound() round { return round{job: j, ops: map[shard.ID][]shard.
 func (r *round) add(ops ...shard.Op) {
 	for _, op := range ops {
 		id := op.Shard(r.Shards)
+		if r.Into != 0 {
+			id = shard.OfTag(r.Into.Tag(), r.Shards)
+		}
 		r.ops[id], r.bytes = append(r.ops[id], op), r.bytes+sizeOf(&op)
 	}
 }
@@ -59,7 +63,7 @@ func (r *round) commit(ctx context.Context, judge judge) error {
 		shards.Go(func() (err error) {
 			for most := batchBytes; len(ops) > 0 && err == nil; {
 				n := batchLength(ops, most)
-				outcome, at, failure := r.Commit(ctx, ops[:n])
+				outcome, at, failure := r.Commit(ctx, r.inTarget(ops[:n]))
 				refusal, evaluated := failure.(*wire.Refusal) //nolint:errorlint // A route.Error is no outcome.
 				if failure == nil {
 					failure = r.generations.note(id, at)
@@ -85,6 +89,18 @@ func (r *round) commit(ctx context.Context, judge judge) error {
 		return fmt.Errorf("cannot write to Cascade: %w", err)
 	}
 	return nil
+}
+
+// inTarget returns some ops with the keys of the database that they go into.
+func (j *job) inTarget(ops []shard.Op) []shard.Op {
+	if j.Into == 0 {
+		return ops
+	}
+	all := make([]shard.Op, len(ops))
+	for i, op := range ops {
+		all[i], _ = j.Into.StoreOp(op)
+	}
+	return all
 }
 
 // batchLength returns how many ops make the next batch of so many bytes. A check stays with the op behind it, or its key could expire between them.
@@ -135,7 +151,7 @@ func misnamed(name []byte) string {
 	switch {
 	case len(name) > shard.MaxKeyBytes:
 		return tooLarge("its name", name, shard.MaxKeyBytes)
-	case shard.Reserved(name):
+	case bytes.HasPrefix(name, []byte(shard.RestorePrefix)):
 		return "its name is reserved for restores"
 	}
 	return ""

@@ -82,6 +82,9 @@ func (c *Change) Word() string {
 	if c.Type.IsCollection() {
 		return "members"
 	}
+	if c.Kind == shard.DeleteTag && shard.DatabaseOfTag(c.Key) != 0 {
+		return "flushdb"
+	}
 	return [...]string{shard.Put: "set", shard.Delete: "del", shard.DeleteTag: "deltag", shard.SetExpiry: "expire"}[c.Kind]
 }
 

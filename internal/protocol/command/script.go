@@ -44,6 +44,8 @@ type Script struct {
 
 	runner   *Runner
 	home     []byte // A key of its shard.
+	database shard.Database
+	stored   [][]byte // The keys that it has declared.
 	declared map[string]bool
 	clock    Clock // The runner's own.
 	now      shard.WallTime
@@ -92,10 +94,16 @@ func eval(r *Runner) *wire.Refusal {
 	reply := r.out.Writer
 	s := &Script{
 		Source: r.args[0], Keys: r.keys, Arguments: r.args[2:], ReadOnly: r.command.Has(Reads), Reply: &reply,
-		runner: r, home: r.keys[0], clock: r.Clock,
+		runner: r, home: r.keys[0], clock: r.Clock, stored: r.keys, database: shard.DatabaseOf(r.keys[0]),
 	}
 	if (Call{r.command, r.keys, r.args}).NamesNoKey() {
-		s.Keys = nil
+		s.Keys, s.stored = nil, nil
+	}
+	if s.database != 0 {
+		s.Keys = make([][]byte, len(s.stored))
+		for i, key := range s.stored {
+			s.Keys[i] = shard.NameOf(key)
+		}
 	}
 	r.Clock = s
 	r.Scripting.Interpreter.Run(s)
@@ -174,6 +182,12 @@ func (s *Script) admit(words [][]byte) (Call, *wire.Refusal) {
 		return Call{}, errScriptReads
 	}
 	call, bad := c.Split(words[1:])
+	if bad == nil && !c.Has(namesChannel) {
+		var ok bool
+		if call.Keys, ok = s.database.StoreAll(call.Keys); !ok {
+			bad = wire.ErrOtherDatabase
+		}
+	}
 	for i := 0; bad == nil && i < len(call.Keys) && s.runner.spend(min(i, 1)); i++ {
 		bad = s.admitKey(c, call.Keys[i])
 	}
@@ -188,14 +202,16 @@ func (s *Script) admitKey(c *Command, key []byte) *wire.Refusal {
 	switch {
 	case s.declares(key) && !shard.Reserved(key):
 		return nil
-	case len(key) > shard.MaxKeyBytes:
-		return wire.ErrKeySize(len(key))
+	case len(shard.NameOf(key)) > shard.MaxKeyBytes:
+		return wire.ErrKeySize(len(shard.NameOf(key)))
 	case shard.Reserved(key):
 		return wire.ErrReserved
-	case len(s.Keys) == 0 && shards > 1:
+	case len(s.Keys) == 0 && s.database == 0 && shards > 1:
 		return invalid("the script has declared no key, so it has no shard in which to find %.*q; pass its keys in KEYS", MaxQuotedBytes, key)
+	case shard.Of(key, shards) != shard.Of(s.home, shards) && s.database != 0:
+		return invalid("the channel %.*q is in another shard than this database; publish outside the script", MaxQuotedBytes, key)
 	case shard.Of(key, shards) != shard.Of(s.home, shards):
-		return invalid("the script's keys are in another shard than %.*q; give them all a common {tag}", MaxQuotedBytes, key)
+		return invalid("the script's keys are in another shard than %.*q; give them all a common {tag}, or SELECT a numbered database", MaxQuotedBytes, key)
 	case !c.Has(namesChannel):
 		s.runner.Scripting.Guard.Reach(key)
 	}
@@ -204,12 +220,12 @@ func (s *Script) admitKey(c *Command, key []byte) *wire.Refusal {
 
 func (s *Script) declares(key []byte) bool {
 	const searched = 16
-	if len(s.Keys) <= searched {
-		return slices.ContainsFunc(s.Keys, func(declared []byte) bool { return bytes.Equal(declared, key) })
+	if len(s.stored) <= searched {
+		return slices.ContainsFunc(s.stored, func(declared []byte) bool { return bytes.Equal(declared, key) })
 	}
 	if s.declared == nil {
-		s.declared = make(map[string]bool, len(s.Keys))
-		for _, declared := range s.Keys {
+		s.declared = make(map[string]bool, len(s.stored))
+		for _, declared := range s.stored {
 			s.declared[string(declared)] = true
 		}
 	}

@@ -170,7 +170,7 @@ func popFromFirst(r *Runner) *wire.Refusal {
 		if c.size > 0 {
 			c.pop(direction(Is(r.args[0], "max")), count)
 			r.out.Array(2)
-			r.out.bulk(key)
+			r.out.bulk(shard.NameOf(key))
 			r.out.pairs(c.kind, &r.picked, true)
 			return nil
 		}

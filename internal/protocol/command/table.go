@@ -204,6 +204,9 @@ func Of(op *shard.Op) *Command {
 
 // LevelOf returns the feature level from which an op may be sent.
 func LevelOf(op *shard.Op) shard.Level {
+	if op.Kind != shard.OpPublish && op.Database() != 0 {
+		return shard.Level5
+	}
 	if c := Of(op); c != nil {
 		return c.Level
 	}

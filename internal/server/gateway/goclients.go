@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -133,7 +134,7 @@ func (c *goClient) take(req *wire.Request, arrival shard.Instant) {
 	out := wire.Response{Call: req.Call, Verb: req.Verb}
 	bad := c.access.Denial(req)
 	if bad == nil {
-		bad = req.Check(c.router.Layout().Shards())
+		bad = cmp.Or(req.CheckAt(c.level), req.Check(c.router.Layout().Shards()))
 	}
 	switch {
 	case req.Verb == wire.Withdraw:

@@ -25,7 +25,7 @@ func (r *reads) list(req *wire.Request, out *wire.Response) (err error) {
 	out.Rows, out.Count = nil, 0
 	walk := state.Walk{Prefix: l.Prefix, From: l.From, Effort: listEffort, Pattern: append([]byte{}, l.Pattern...)}
 	out.Document, err = r.node.state.WalkKeys(req.Shard, walk, func(row shard.Row) bool {
-		if !l.Types.Has(row.Type) || shard.Reserved(row.Key) {
+		if !l.Types.Has(row.Type) || shard.Reserved(row.Key) || len(l.Prefix) == 0 && shard.InDatabase(row.Key) {
 			return true
 		}
 		if out.Count++; l.Limit == 0 {

@@ -117,6 +117,7 @@ func csWrite(kind shard.OpKind, reply func(*output, *result)) func(*conn, args) 
 	return func(c *conn, a args) {
 		p := batchParser{words: a[1:].clone()}
 		p.op(kind, a[0])
+		p.note(c.storeOps(p.write.Ops))
 		c.startWrite(&p, reply)
 	}
 }
@@ -134,6 +135,7 @@ func (c *conn) csBatch(a args) {
 			p.note(invalid("syntax error: expected SET, DEL, INCRBY, EXPIRE, CHECK or DELTAG, got '%.*s'", maxQuotedBytes, name))
 		}
 	}
+	p.note(c.storeOps(p.write.Ops))
 	c.startWrite(&p, replyNumbers)
 }
 

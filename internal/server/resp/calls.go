@@ -56,6 +56,9 @@ func (c *conn) stepOf(cmd *handler, a args) (step, *wire.Refusal) {
 		return cmd.plan(c, a)
 	}
 	call, bad := cmd.onKeys.Split(a[1:])
+	if bad == nil {
+		call.Keys, bad = c.stored(call.Keys)
+	}
 	switch {
 	case bad != nil:
 		return step{}, bad
@@ -111,6 +114,9 @@ func (s *step) runsCommand() bool {
 // of a CS. read or write, and its position.
 func (c *conn) csCall(a args) {
 	call, options, bad := c.splitCall(a.clone())
+	if bad == nil {
+		call.Keys, bad = c.stored(call.Keys)
+	}
 	switch {
 	case bad != nil:
 		c.fail(bad)

@@ -10,7 +10,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// csChanges is CS.CHANGES (SHARD n | TAG tag) AFTER position [MAXAGE ms] [LOCAL].
+// csChanges is CS.CHANGES (SHARD n | TAG tag | DB n) AFTER position [MAXAGE ms] [LOCAL].
 func (c *conn) csChanges(a args) {
 	shards := c.server.opts.Shards
 	req := wire.Request{Verb: wire.Follow}
@@ -23,11 +23,16 @@ func (c *conn) csChanges(a args) {
 		bad = wire.ErrWholeShard
 	case is(a[1], "shard") && isNumber && n >= 0 && n < int64(shards):
 		req.Shard = shard.ID(n)
+	case is(a[1], "db") && isNumber && n > 0 && n < shard.Databases:
+		req.Tag = shard.Database(n).Tag()
+		req.Shard = shard.OfTag(req.Tag, shards)
+	case is(a[1], "tag") && c.database != 0:
+		bad = invalid("only database 0 has feeds by tag; follow this one with DB %d", c.database)
 	case is(a[1], "tag"):
 		req.Tag, bad = parseTag(a[2])
 		req.Shard = shard.OfTag(req.Tag, shards)
 	default:
-		bad = invalid("name a TAG, or a SHARD from 0 to %d", shards-1)
+		bad = invalid("name a TAG, a SHARD from 0 to %d, or a DB from 1 to %d", shards-1, shard.Databases-1)
 	}
 	if bad != nil {
 		c.fail(bad)
@@ -106,10 +111,11 @@ func replyChanges(o *output, r *result, tag []byte) {
 				continue
 			}
 			count++
-			changes.Array(5)
+			database, name := effect.Place()
+			changes.Array(5 + int(min(database, 1)))
 			changes.Integer(int64(entry.Position))
 			changes.Text(effect.Word())
-			changes.Bulk(effect.Key)
+			changes.Bulk(name)
 			switch {
 			case effect.Type.IsCollection():
 				changes.members(&effect)
@@ -119,6 +125,9 @@ func replyChanges(o *output, r *result, tag []byte) {
 				changes.Null('$')
 			}
 			changes.Integer(int64(effect.ExpiresAt))
+			if database != 0 {
+				changes.Integer(int64(database))
+			}
 		}
 	}
 	o.Array(3)

@@ -33,6 +33,7 @@ func (k *card) state() (since shard.Instant, busy bool) {
 
 // identity is what a client has said of itself. It is replaced, never changed.
 type identity struct {
+	database             shard.Database
 	socket               net.Conn
 	token, name, library string
 	protocol             shard.Dialect
@@ -41,7 +42,7 @@ type identity struct {
 
 // updateCard follows each command that may change the identity.
 func (c *conn) updateCard() {
-	now := identity{socket: c.stream.socket, token: c.login.token, name: c.name, library: c.libraryName, protocol: c.out.Dialect}
+	now := identity{socket: c.stream.socket, token: c.login.token, name: c.name, library: c.libraryName, protocol: c.out.Dialect, database: c.database}
 	if s := c.subscriber; s != nil {
 		now.channels = s.counts[plainChannels] + s.counts[shardedChannels]
 	}
@@ -134,9 +135,9 @@ func (c *conn) listClients(words args) {
 		if busy {
 			idle, waiting = 0, idle
 		}
-		text = fmt.Appendf(text, "id=%d addr=%s laddr=%s name=%s age=%d idle=%d flags=%s db=0 sub=%d user=default resp=%d lib-name=%s tot-cmds=%d waiting-ms=%d\n",
+		text = fmt.Appendf(text, "id=%d addr=%s laddr=%s name=%s age=%d idle=%d flags=%s db=%d sub=%d user=default resp=%d lib-name=%s tot-cmds=%d waiting-ms=%d\n",
 			l.conn.id, l.socket.RemoteAddr(), l.socket.LocalAddr(), l.name, now.Sub(k.born)/time.Second, idle/time.Second,
-			flags, l.channels, l.protocol, l.library, k.commands.Load(), waiting.Milliseconds())
+			flags, l.database, l.channels, l.protocol, l.library, k.commands.Load(), waiting.Milliseconds())
 	}
 	if c.out.Bulk(text); len(c.out.Buf) >= flushBytes { // A transaction may ask a thousand times.
 		c.out.Spill()

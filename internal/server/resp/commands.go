@@ -35,8 +35,6 @@ type handler struct {
 	level   shard.Level // The feature level that it waits for, or zero.
 	keys    keySpan
 	inMulti multiRule
-	// keyless says that it concerns the connection or a channel, and so works without a database.
-	keyless bool
 
 	// The first of these that is set runs the command. MULTI never uses start.
 	start  func(*conn, args)                       // Answers in its turn by itself, perhaps through the flow.
@@ -64,11 +62,8 @@ func lookUp(name []byte) *handler {
 }
 
 func init() {
-	for _, cmd := range slices.Concat(keyCommands(), positionCommands(), connectionCommands(), keyspaceCommands(), channelCommands(), scriptCommands()) {
+	for _, cmd := range slices.Concat(keyCommands(), positionCommands(), connectionCommands(), keyspaceCommands(), channelCommands(), scriptCommands(), databaseCommands()) {
 		commands[cmd.name] = &cmd
-	}
-	for _, cmd := range slices.Concat(connectionCommands(), channelCommands()) {
-		commands[cmd.name].keyless = cmd.name != "watch"
 	}
 }
 
@@ -107,7 +102,6 @@ func connectionCommands() []handler {
 		{name: "reset", arity: 1, inMulti: runsAtOnce, run: (*conn).reset},
 		{name: "ping", arity: -1, needs: auth.ReadOnly, run: (*conn).ping},
 		{name: "echo", arity: 2, needs: auth.ReadOnly, run: (*conn).echo},
-		{name: "select", arity: 2, needs: auth.ReadOnly, inMulti: runsAtOnce, start: (*conn).selectDB, plan: planNothing},
 		{name: "readonly", arity: 1, needs: auth.ReadOnly, inMulti: forbidden, run: setReadOnly(true)},
 		{name: "readwrite", arity: 1, needs: auth.ReadOnly, inMulti: forbidden, run: setReadOnly(false)},
 		{name: "client", arity: -2, needs: auth.ReadOnly, run: (*conn).client},

@@ -65,7 +65,7 @@ func (n *nameCache) lookUp(name []byte) *handler {
 // mayHold reports that the connection's state lets a turn answer its reads.
 func (c *conn) mayHold() bool {
 	fetchable := !c.server.opts.Gateway || c.server.opts.Fetcher != nil && !c.flow.busy()
-	usual := !c.queuing && !c.noDatabase && !c.onlyListens() && !c.parser.skipping
+	usual := !c.queuing && c.lacksDatabase() == nil && !c.onlyListens() && !c.parser.skipping
 	return fetchable && usual && c.held.usual <= c.held.free && c.loginHolds()
 }
 
@@ -139,20 +139,34 @@ func (t *turn) addKeys(c *conn, r *heldRead, keys [][]byte) bool {
 	if len(keys) == 0 || len(keys) > maxHeldKeys || gateway && (r.linearizable || len(keys) > 1 && !c.held.known) {
 		return false
 	}
-	for _, key := range keys {
+	if c.database != 0 && (r.page != nil || r.query != nil && len(keys) > 1) { // They have names beyond these.
+		return false
+	}
+	for _, name := range keys {
+		key, ok := t.store(c.database, name)
 		id := shard.Of(key, t.server.opts.Shards)
 		t.keys = append(t.keys, shard.Key{Shard: id, Key: key})
 		oneShard := r.query != nil || r.after != 0
-		if len(key) > shard.MaxKeyBytes || oneShard && id != t.keys[r.first].Shard || c.flow.busy() && !c.mayPassFlow(r, id) {
+		if !ok || len(name) > shard.MaxKeyBytes || oneShard && id != t.keys[r.first].Shard || c.flow.busy() && !c.mayPassFlow(r, id) {
 			return false
 		}
 	}
 	if t.ownCopy.cache != nil && r.hasCachedAnswer() {
 		start := len(t.queries)
-		t.queries = shard.AppendElementKey(t.queries, keys[0], r.query)
+		t.queries = shard.AppendElementKey(t.queries, t.keys[r.first].Key, r.query)
 		t.keys = append(t.keys, shard.Key{Shard: t.keys[r.first].Shard, Key: t.queries[start:]})
 	}
 	return true
+}
+
+// store is shard.Database.Store without an allocation.
+func (t *turn) store(database shard.Database, name []byte) (key []byte, ok bool) {
+	if database == 0 {
+		return database.Store(name)
+	}
+	start := len(t.queries)
+	t.queries = append(append(t.queries, database.Prefix()...), name...)
+	return slices.Clip(t.queries[start:]), true
 }
 
 // hasCachedAnswer reports that a node's cache may have the whole reply. The key of that follows the read's own.

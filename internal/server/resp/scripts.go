@@ -68,6 +68,9 @@ func (f scriptForm) plan(c *conn, a args) (step, *wire.Refusal) {
 		row = evalReadOnlyRow
 	}
 	call, bad := row.Split(a[1:])
+	if bad == nil {
+		call.Keys, bad = c.stored(call.Keys)
+	}
 	if bad != nil {
 		return step{}, bad
 	}
@@ -75,7 +78,7 @@ func (f scriptForm) plan(c *conn, a args) (step, *wire.Refusal) {
 		known.add(a[1])
 	}
 	s := c.commandStep(call)
-	s.anywhere = call.NamesNoKey()
+	s.anywhere = call.NamesNoKey() && c.database == 0
 	if f.byDigest {
 		s.sourceBytes = len(a[1])
 		c.commandBytes += s.sourceBytes // It is held as if it had arrived.

@@ -112,6 +112,6 @@ func invalid(format string, values ...any) *wire.Refusal {
 }
 
 var errCrossShard = invalid("the keys are in different shards, so this cannot be atomic and nothing was done; " +
-	"give them a common {tag}, or send separate commands outside MULTI")
+	"give them a common {tag}, or SELECT a numbered database, which lies in one shard")
 
 func replyOK(o *output, _ *result) { o.OK() }

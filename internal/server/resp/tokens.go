@@ -16,7 +16,8 @@ func (c *conn) newSession() *route.Session {
 
 func (c *conn) csToken(a args) {
 	var only []shard.ID
-	for _, key := range a[1:] {
+	for _, name := range a[1:] {
+		key, _ := c.database.Store(name)
 		only = append(only, shard.Of(key, c.server.opts.Shards))
 	}
 	c.stamp()

@@ -19,9 +19,12 @@ func (c *conn) watch(a args) {
 		c.reject("watch", invalid("WATCH inside MULTI is not allowed"))
 		return
 	}
-	t, keys := &c.multi, a.clone()[1:]
+	t := &c.multi
 	var found []result
-	bad := c.admit(&step{keys: keys}, a)
+	keys, bad := c.stored(a.clone()[1:])
+	if bad == nil {
+		bad = c.admit(&step{keys: keys}, a)
+	}
 	if bad == nil {
 		marked := c.markWatch(t.shard, keys)
 		found, bad = c.readUnexpired(t.shard, keys)

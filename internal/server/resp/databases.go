@@ -1,0 +1,86 @@
+package resp
+
+import (
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// A connection turns its client's names into stored keys as it parses a command, and nothing behind
+// that knows of databases. See shard.Database.
+
+func databaseCommands() []handler {
+	return []handler{
+		{name: "select", arity: 2, needs: auth.ReadOnly, inMulti: runsAtOnce, start: (*conn).selectDatabase, plan: planNothing},
+		{name: "flushdb", arity: -1, needs: auth.ReadWrite, plan: planFlush},
+	}
+}
+
+func parseDatabase(word []byte) (shard.Database, *wire.Refusal) {
+	switch n, isNumber := parseInt(word); {
+	case !isNumber:
+		return 0, command.ErrNotInteger
+	case n < 0 || n >= shard.Databases:
+		return 0, invalid("DB index is out of range")
+	default:
+		return shard.Database(n), nil
+	}
+}
+
+// selectDatabase works at any feature level. Some libraries go on after its error, and would write to database 0.
+func (c *conn) selectDatabase(a args) {
+	database, bad := parseDatabase(a[1])
+	switch {
+	case bad != nil:
+		c.reject("select", bad)
+	case c.queuing && database != c.database:
+		c.reject("select", invalid("a transaction stays in one database; send SELECT before MULTI"))
+	case c.queuing:
+		c.queue(commands["select"], a)
+	default:
+		c.database = database
+		c.updateCard()
+		c.acknowledge("OK")
+	}
+}
+
+// lacksDatabase returns why the connection cannot use its database yet, or nil.
+func (c *conn) lacksDatabase() *wire.Refusal {
+	if c.database != 0 && c.server.level() < shard.Level5 {
+		return command.ErrLevel("select", shard.Level5)
+	}
+	return nil
+}
+
+// stored returns the stored keys of some names.
+func (c *conn) stored(names args) (args, *wire.Refusal) {
+	keys, ok := c.database.StoreAll(names)
+	if !ok {
+		return nil, wire.ErrOtherDatabase
+	}
+	return keys, c.lacksDatabase()
+}
+
+// storeOps does the same for the keys of some ops, in place.
+func (c *conn) storeOps(ops []shard.Op) *wire.Refusal {
+	for i, op := range ops {
+		var ok bool
+		if ops[i], ok = c.database.StoreOp(op); !ok {
+			return wire.ErrNotStored(op)
+		}
+	}
+	return c.lacksDatabase()
+}
+
+var errOnlyNumbered = invalid("database 0 is spread over all shards, so this cannot be done at once; use SCAN, or SELECT another database")
+
+func planFlush(c *conn, a args) (step, *wire.Refusal) {
+	switch {
+	case len(a) > 2 || len(a) == 2 && !a[1:].name("sync", "async"):
+		return step{}, command.ErrSyntax
+	case c.database == 0:
+		return step{}, errOnlyNumbered
+	}
+	return step{ops: []shard.Op{c.database.Flush()}, reply: replyOK}, c.lacksDatabase()
+}
