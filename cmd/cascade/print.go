@@ -45,9 +45,12 @@ func expiryNote(at time.Time) string {
 	return " expires " + at.UTC().Format(time.RFC3339)
 }
 
-func printEvent(w io.Writer, event cascade.Event) error {
+func printEvent(w io.Writer, event cascade.Event, watched cascade.Database) error {
 	var lines []byte
 	for _, c := range event.Changes {
+		if c.Database != watched { // A shard has several.
+			c.Key = fmt.Sprintf("(database %d) %s", c.Database, c.Key)
+		}
 		switch c.Kind {
 		case cascade.KeyPut:
 			lines = fmt.Appendf(lines, "%d\tput\t%s\t%s\n", event.Position, printable(c.Key), printable(string(c.Value)))
@@ -58,7 +61,11 @@ func printEvent(w io.Writer, event cascade.Event) error {
 		case cascade.KeyDeleted:
 			lines = fmt.Appendf(lines, "%d\tdel\t%s\n", event.Position, printable(c.Key))
 		case cascade.TagDeleted:
-			lines = fmt.Appendf(lines, "%d\tdel-tag\t%s\n", event.Position, printable(c.Key))
+			if c.Database != 0 {
+				lines = fmt.Appendf(lines, "%d\tflush\t%d\n", event.Position, c.Database)
+			} else {
+				lines = fmt.Appendf(lines, "%d\tdel-tag\t%s\n", event.Position, printable(c.Key))
+			}
 		}
 	}
 	_, err := w.Write(lines)

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"bytes"
+	"maps"
+	"slices"
 	"strconv"
 
 	"github.com/cascade-kv/cascade/internal/server/script"
@@ -27,4 +30,16 @@ func modelScript(after rows, op shard.Op, position shard.Position) (sum int64) {
 		sum += n + 1
 	}
 	return sum
+}
+
+// EachKey implements replica.State.
+func (s diskState) EachKey(id shard.ID, prefix []byte, visit func(shard.Row) bool) error {
+	all := s.states[id].rows
+	for _, key := range slices.Sorted(maps.Keys(all)) {
+		row := all[key]
+		if row.Key = []byte(key); bytes.HasPrefix(row.Key, prefix) && !visit(row) {
+			break
+		}
+	}
+	return nil
 }

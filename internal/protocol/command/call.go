@@ -42,6 +42,8 @@ func (c *Command) Split(words [][]byte) (Call, *wire.Refusal) {
 		return c.splitPairs(words), nil
 	case c.Keys == ScriptKeys:
 		return c.splitScript(words)
+	case c.Keys == WholeDatabase:
+		return Call{c, [][]byte{{}}, words}, nil
 	case c.Keys == noKeys:
 		return Call{c, nil, words}, nil
 	case c.Keys == CountedKeys:
@@ -105,6 +107,8 @@ func (c *Command) fits(keys, arguments int) bool {
 		return arguments == 0 && c.takes(words)
 	case KeyPairs:
 		return keys == arguments
+	case WholeDatabase:
+		return keys == 1 && c.takes(words-1)
 	case ScriptKeys:
 		return arguments >= 2
 	default:

@@ -120,7 +120,9 @@ func (c *collections) fill(form string, members int) {
 
 // anyCommand draws well and badly formed ones, but none that draws members at random.
 var anyCommand = rapid.Custom(func(t *rapid.T) string {
-	draws := func(c Command) bool { return c.Name == "spop" || strings.Contains(c.Name, "rand") }
+	draws := func(c Command) bool {
+		return c.Name == "spop" || c.Keys == WholeDatabase || strings.Contains(c.Name, "rand")
+	}
 	c := rapid.SampledFrom(slices.DeleteFunc(slices.Clone(Commands), draws)).Draw(t, "command")
 	words := []string{c.Name, c.Name[:1]}
 	if c.Keys == CountedKeys {

@@ -43,11 +43,18 @@ var forms = map[string]string{
 	"zlexcount zremrangebylex zrangebylex zrevrangebylex": "KEY END END",
 
 	"get strlen getdel incr decr type ttl pttl expiretime pexpiretime persist": "STRING",
-	"mget exists del unlink":  "[ STRING ]",
-	"set setnx getset append": "STRING VALUE",
-	"setex psetex":            "STRING COUNT VALUE",
-	"getex":                   "STRING px COUNT",
-	"mset":                    "[ STRING VALUE ]",
+	"rename renamenx copy":            "STRING TARGET",
+	"getrange substr bitcount":        "STRING COUNT COUNT",
+	"bitpos":                          "STRING 1 COUNT COUNT",
+	"getbit":                          "STRING COUNT",
+	"setbit":                          "STRING COUNT 1",
+	"setrange":                        "STRING COUNT VALUE",
+	"incrbyfloat":                     "STRING FLOAT",
+	"mget exists del unlink touch":    "[ STRING ]",
+	"set setnx getset append delifeq": "STRING VALUE",
+	"setex psetex":                    "STRING COUNT VALUE",
+	"getex":                           "STRING px COUNT",
+	"mset msetnx":                     "[ STRING VALUE ]",
 	"incrby decrby expire pexpire expireat pexpireat": "STRING COUNT",
 }
 
@@ -191,8 +198,8 @@ func TestEveryCommandKeepsToItsBudgetAtTheEdgesOfItsLimits(t *testing.T) {
 	const draws, perHeldByte, perLoggedByte, perWord = 20, 12, 24, 512
 	c, random := collectionsAtTheEdges(), rand.New(rand.NewPCG(1, 1))
 	for _, command := range Commands {
-		if command.RunsScript() {
-			continue // Package script has the same test for those.
+		if command.RunsScript() || command.Keys == WholeDatabase {
+			continue // They need a server. Packages script and resp test their limits.
 		}
 		form, known := formOf(command.Name)
 		wellFormed := false

@@ -154,18 +154,23 @@ func incrementFieldByFloat(r *Runner) *wire.Refusal {
 		if !ok {
 			return nil, invalid("hash value is not a float")
 		}
-		if sum.Add(sum, amount); sum.IsInf() || !fitsLongDouble(sum) {
-			return nil, invalid("increment would produce NaN or Infinity")
-		}
-		if sum.MantExp(nil) < -longDoubleBits { // It rounds to zero, which Append would take milliseconds to find.
-			sum.SetInt64(0)
-		}
-		text := bytes.TrimSuffix(bytes.TrimRight(sum.Append(nil, 'f', keptDecimals), "0"), []byte("."))
-		if string(text) == "-0" {
-			text = text[1:]
-		}
-		r.spend(len(text) / digitsPerVisit)
-		r.out.bulk(text)
-		return text, nil
+		return r.addLongDoubles(sum, amount)
 	})
+}
+
+// addLongDoubles replies with the sum, and returns that text.
+func (r *Runner) addLongDoubles(sum, amount *big.Float) ([]byte, *wire.Refusal) {
+	if amount.IsInf() || sum.Add(sum, amount).IsInf() || !fitsLongDouble(sum) {
+		return nil, invalid("increment would produce NaN or Infinity")
+	}
+	if sum.MantExp(nil) < -longDoubleBits { // It rounds to zero, which Append would take milliseconds to find.
+		sum.SetInt64(0)
+	}
+	text := bytes.TrimSuffix(bytes.TrimRight(sum.Append(nil, 'f', keptDecimals), "0"), []byte("."))
+	if string(text) == "-0" {
+		text = text[1:]
+	}
+	r.spend(len(text) / digitsPerVisit)
+	r.out.bulk(text)
+	return text, nil
 }

@@ -1,6 +1,8 @@
 package command
 
 import (
+	"strings"
+
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -45,6 +47,18 @@ func (o *Overlay) Lookup(key []byte, applied shard.Position, pending []shard.Ent
 		return PendingRow{}, true
 	}
 	return row, ok
+}
+
+// Changes returns the names of the keys in a database that those entries touch, and whether they flush it.
+func (o *Overlay) Changes(database shard.Database, applied shard.Position, pending []shard.Entry) (names map[string]bool, flushed bool) {
+	o.reflect(applied, pending)
+	names = map[string]bool{}
+	for key := range o.rows {
+		if name, inside := strings.CutPrefix(key, string(database.Prefix())); inside {
+			names[name] = true
+		}
+	}
+	return names, o.tags[string(database.Tag())] > 0
 }
 
 // Elements is Lookup for the elements of large collections.

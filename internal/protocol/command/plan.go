@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -18,6 +19,8 @@ type Plan struct {
 	Reply func(*Writer, Found)
 	// Timed says that the reply needs Found.Now if the first row has an expiry.
 	Timed bool
+
+	equals []byte // If set, the ops are only for a first key with this value. No op has such a condition.
 }
 
 // Found is what came of a Plan.
@@ -36,19 +39,36 @@ func (c *Command) HasPlan() bool {
 	return has
 }
 
+// HasPlan reports that a server may send the call's.
+func (c Call) HasPlan() bool {
+	return c.Command.HasPlan() && (c.Name != "set" || !slices.ContainsFunc(c.Arguments[1:], isIfEqual))
+}
+
 // Plan checks the words of a command that HasPlan.
 func (c Call) Plan() (Plan, *wire.Refusal) { return c.body.(planner)(c) }
 
-// run carries the plan out in the engine. Only a lone op can fail, so a refusal has had no effect.
 func (p planner) run(r *Runner) *wire.Refusal {
 	plan, bad := p(Call{r.command, r.keys, r.args})
 	if bad != nil {
 		return bad
 	}
+	return r.carryOut(plan)
+}
+
+// carryOut runs a plan in the engine. Only a lone op can fail, so a refusal has had no effect.
+func (r *Runner) carryOut(plan Plan) *wire.Refusal {
 	if i := slices.IndexFunc(plan.Ops, func(op shard.Op) bool { return len(op.Value) > shard.MaxValueBytes }); i >= 0 {
 		return errValueSize(len(plan.Ops[i].Value))
 	}
 	found := Found{Rows: make([]shard.Row, len(plan.Reads)), Results: make([]int64, len(plan.Ops))}
+	if plan.equals != nil {
+		row, bad := r.openString()
+		if bad != nil {
+			return bad
+		} else if !row.Exists() || !bytes.Equal(row.Value, plan.equals) {
+			plan.Ops = nil
+		}
+	}
 	if plan.Timed {
 		found.Now = r.Clock.Now()
 	}

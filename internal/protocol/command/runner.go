@@ -21,6 +21,8 @@ type Store interface {
 	Source
 	Apply(effect shard.Effect)
 	run(op *shard.Op) (result int64, _ shard.Failure)
+	// changedIn returns the names of the keys that it has changed in a database, and whether it has flushed that.
+	changedIn(shard.Database) (names map[string]bool, flushed bool)
 }
 
 // Clock tells the time of day from which lifetimes count.

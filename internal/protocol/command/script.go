@@ -20,15 +20,19 @@ type Interpreter interface {
 	Run(*Script)
 }
 
-// Guard hears of what a script is about to use, beyond what its request has shown. It may stop the request.
+// Guard hears of what a command is about to use, beyond what its request has shown. It may stop the request.
 type Guard interface {
 	// Reach comes before each use of a key that the script has not declared.
 	Reach(key []byte)
 	// UseTime comes before each use of the time of day.
 	UseTime(startsLife bool)
+	// ReachAll is Reach for every key of a numbered database.
+	ReachAll(shard.Database)
+	// ListKeys does that too, and visits their names. One that is not certain may have no row.
+	ListKeys(_ shard.Database, visit func(name []byte, certain bool) bool)
 }
 
-// Scripting is what a Runner needs for scripts. Without an Interpreter it refuses them.
+// Scripting is what a Runner needs for scripts, and to list a database. Without an Interpreter it refuses them.
 type Scripting struct {
 	Interpreter Interpreter
 	Guard       Guard
@@ -74,7 +78,13 @@ func ErrScriptSize(bytes int) *wire.Refusal {
 	return wire.Refuse(wire.TooLarge, "a script has %d bytes; the limit is %d", bytes, MaxScriptBytes)
 }
 
-// RunsScript reports that the command may use keys which it does not name.
+// ReachesFurther reports that an encoded command may use keys which it does not name.
+func ReachesFurther(command shard.Command) bool {
+	c := byName[string(command.Name())]
+	return c != nil && (c.Keys == ScriptKeys || c.Keys == WholeDatabase)
+}
+
+// RunsScript reports that the command is EVAL or EVAL_RO.
 func (c *Command) RunsScript() bool { return c != nil && c.Keys == ScriptKeys }
 
 // IsScript is RunsScript for an encoded command.
@@ -188,7 +198,7 @@ func (s *Script) admit(words [][]byte) (Call, *wire.Refusal) {
 			bad = wire.ErrOtherDatabase
 		}
 	}
-	for i := 0; bad == nil && i < len(call.Keys) && s.runner.spend(min(i, 1)); i++ {
+	for i := 0; bad == nil && i < len(call.Keys) && c.Keys != WholeDatabase && s.runner.spend(min(i, 1)); i++ {
 		bad = s.admitKey(c, call.Keys[i])
 	}
 	if bad == nil && call.maySetLifetime() {
@@ -236,6 +246,7 @@ func (s *Script) declares(key []byte) bool {
 var onlyInScripts = []Command{
 	{"publish", 3, OneKey, shard.Level5, Writes | namesChannel, publish(false)},
 	{"spublish", 3, OneKey, shard.Level5, Writes | namesChannel, publish(true)},
+	{"flushdb", -1, WholeDatabase, shard.Level5, Writes, inDatabase(flush)},
 	{"ping", -1, noKeys, shard.Level5, Reads, action(echo)},
 	{"echo", 2, noKeys, shard.Level5, Reads, action(echo)},
 }

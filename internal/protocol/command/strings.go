@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
@@ -10,19 +11,58 @@ import (
 
 // appendToString is APPEND. It logs the whole value.
 func appendToString(r *Runner) *wire.Refusal {
-	row := r.source.Row(r.keys[0])
+	row, bad := r.openString()
 	size := len(row.Value) + len(r.args[0])
 	switch {
-	case row.Type != shard.TypeString:
-		return wire.ErrWrongType
+	case bad != nil:
+		return bad
 	case size > shard.MaxValueBytes:
 		return errValueSize(size)
-	case row.Exists() && size == len(row.Value):
-	case r.spend(size / BytesPerVisit):
-		r.store.Apply(shard.Effect{Kind: shard.Put, Key: r.keys[0], Value: slices.Concat(row.Value, r.args[0]), ExpiresAt: row.ExpiresAt})
+	case !row.Exists() || size > len(row.Value):
+		r.changeString(row, slices.Concat(row.Value, r.args[0]))
 	}
 	r.out.count(size)
 	return nil
+}
+
+func incrementByFloat(r *Runner) *wire.Refusal {
+	row, bad := r.openString()
+	if bad != nil {
+		return bad
+	}
+	if !row.Exists() {
+		row.Value = []byte("0")
+	}
+	sum, isOld := r.parseLongDouble(row.Value)
+	amount, isAmount := r.parseLongDouble(r.args[0])
+	if !isOld || !isAmount {
+		return errNotFloat
+	}
+	text, bad := r.addLongDoubles(sum, amount)
+	if bad == nil {
+		r.changeString(row, text)
+	}
+	return bad
+}
+
+func deleteIfEqual(r *Runner) *wire.Refusal {
+	row, bad := r.openString()
+	equal := bad == nil && row.Exists() && bytes.Equal(row.Value, r.args[0])
+	if equal {
+		Delete(r.keys[0], false, r.store.Apply)
+	}
+	r.out.truth(equal)
+	return bad
+}
+
+func setAllIfAbsent(r *Runner) *wire.Refusal {
+	if slices.ContainsFunc(r.keys, func(key []byte) bool { return !r.visit() || r.source.Row(key).Exists() }) {
+		r.out.truth(false)
+		return nil
+	}
+	plan, _ := planMSet(Call{r.command, r.keys, r.args})
+	plan.Reply = func(o *Writer, _ Found) { o.Integer(1) }
+	return r.carryOut(plan)
 }
 
 func replyValue(o *Writer, f Found) { o.StringValue(&f.Rows[0]) }
@@ -54,9 +94,10 @@ func replyStored(o *Writer, f Found) {
 type setOptions struct {
 	nx, xx, get bool
 	lifetime    Lifetime
+	equals      []byte // Nil without IFEQ.
 }
 
-func (o setOptions) hasFlags() bool { return o.nx || o.xx || o.get }
+func (o setOptions) hasFlags() bool { return o.nx || o.xx || o.get || o.equals != nil }
 
 func parseSetOptions(words [][]byte) (o setOptions, _ *wire.Refusal) {
 	for len(words) > 0 {
@@ -64,10 +105,12 @@ func parseSetOptions(words [][]byte) (o setOptions, _ *wire.Refusal) {
 		switch word := words[0]; {
 		case Is(word, "get"):
 			o.get = true
-		case Is(word, "nx") && !o.xx:
+		case Is(word, "nx") && !o.xx && o.equals == nil:
 			o.nx = true
-		case Is(word, "xx") && !o.nx:
+		case Is(word, "xx") && !o.nx && o.equals == nil:
 			o.xx = true
+		case isIfEqual(word) && len(words) > 1 && !o.nx && !o.xx && o.equals == nil:
+			o.equals, taken = append([]byte{}, words[1]...), 2
 		default:
 			earlier := o.lifetime.option
 			o.lifetime, taken = ParseLifetime(words)
@@ -79,6 +122,8 @@ func parseSetOptions(words [][]byte) (o setOptions, _ *wire.Refusal) {
 	}
 	return o, nil
 }
+
+func isIfEqual(word []byte) bool { return Is(word, "ifeq") }
 
 func put(key, value []byte) shard.Op { return shard.Op{Kind: shard.OpPut, Key: key, Value: value} }
 
@@ -98,10 +143,12 @@ func planSet(c Call) (Plan, *wire.Refusal) {
 		op.If, op.Optional = shard.IfExists, true
 	}
 	bad = options.lifetime.Apply(op, c.Name)
+	plan := Plan{Ops: ops, Reply: replyStored}
 	if options.get {
-		return returningOldValue(c, *op), bad
+		plan = returningOldValue(c, *op)
 	}
-	return Plan{Ops: ops, Reply: replyStored}, bad
+	plan.equals = options.equals
+	return plan, bad
 }
 
 // returningOldValue plans a command that replies as GET would, and then has an op unless that reply is an error.

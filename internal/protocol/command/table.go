@@ -41,6 +41,7 @@ const (
 	CountedKeys       // Their number, and then the keys.
 	OneAndCountedKeys // A destination, and then the same.
 	ScriptKeys        // A script, and then the same. There may be none.
+	WholeDatabase     // It names none, and concerns them all.
 	noKeys
 )
 
@@ -86,8 +87,19 @@ var Commands = []Command{
 	{"decr", 2, OneKey, shard.Level5, Writes, planIncrement(-1)},
 	{"decrby", 3, OneKey, shard.Level5, Writes, planIncrement(-1)},
 	{"append", 3, OneKey, shard.Level5, Writes, action(appendToString)},
+	{"msetnx", -3, KeyPairs, shard.Level5, Writes | CountsChanges, action(setAllIfAbsent)},
+	{"delifeq", 3, OneKey, shard.Level5, Writes | CountsChanges, action(deleteIfEqual)},
+	{"incrbyfloat", 3, OneKey, shard.Level5, Writes | Unrepeatable, action(incrementByFloat)},
+	{"getrange", 4, OneKey, shard.Level5, Reads, action(getSubstring)},
+	{"substr", 4, OneKey, shard.Level5, Reads, action(getSubstring)},
+	{"setrange", 4, OneKey, shard.Level5, Writes, action(setSubstring)},
+	{"getbit", 3, OneKey, shard.Level5, Reads, action(getBit)},
+	{"setbit", 4, OneKey, shard.Level5, Writes, action(setBit)},
+	{"bitcount", -2, OneKey, shard.Level5, Reads, action(countBits)},
+	{"bitpos", -3, OneKey, shard.Level5, Reads, action(findBit)},
 
 	{"exists", -2, OnlyKeys, shard.Level5, Reads, looking(replyCount)},
+	{"touch", -2, OnlyKeys, shard.Level5, Reads, looking(replyCount)},
 	{"type", 2, OneKey, shard.Level5, Reads, looking(replyType)},
 	{"ttl", 2, OneKey, shard.Level5, Reads | Timed, planTTL(inSeconds)},
 	{"pttl", 2, OneKey, shard.Level5, Reads | Timed, planTTL(inMilliseconds)},
@@ -100,6 +112,12 @@ var Commands = []Command{
 	{"expireat", -3, OneKey, shard.Level5, Writes | CountsChanges | Timed, planExpire(atSeconds)},
 	{"pexpireat", -3, OneKey, shard.Level5, Writes | CountsChanges | Timed, planExpire(atMilliseconds)},
 	{"persist", 2, OneKey, shard.Level5, Writes | CountsChanges, planner(planPersist)},
+	{"rename", 3, TwoKeys, shard.Level5, Writes, action(rename)},
+	{"renamenx", 3, TwoKeys, shard.Level5, Writes | CountsChanges, action(renameIfFree)},
+	{"copy", -3, TwoKeys, shard.Level5, Writes | CountsChanges, action(copyKey)},
+
+	{"keys", 2, WholeDatabase, shard.Level5, Reads, inDatabase(listKeys)},
+	{"dbsize", 1, WholeDatabase, shard.Level5, Reads, inDatabase(countKeys)},
 
 	{"eval", -3, ScriptKeys, shard.Level5, Writes | Unrepeatable, action(eval)},
 	{"eval_ro", -3, ScriptKeys, shard.Level5, Reads, action(eval)},

@@ -59,8 +59,9 @@ type evaluation struct {
 
 // inputs are all that an evaluation sees of its node.
 type inputs struct {
-	id   shard.ID
-	rows replica.Rows
+	id    shard.ID
+	rows  replica.Rows
+	state replica.State // Only on a worker.
 	// The overlay has the pending entries, which follow applied. The rows may have those too, or some of them.
 	overlay  *command.Overlay
 	applied  shard.Position

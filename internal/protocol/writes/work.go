@@ -59,7 +59,7 @@ func (t *Term) startWork(r *request) {
 // detach makes inputs independent of all that later steps change, and lets them wait for the disk.
 func (t *Term) detach(in *inputs, w *shard.Write) {
 	deletions := deletionsThen{}
-	pending := slices.ContainsFunc(w.Ops, func(op shard.Op) bool { return command.Of(&op).RunsScript() }) // It may use any key.
+	pending := slices.ContainsFunc(w.Ops, func(op shard.Op) bool { return op.Kind == shard.OpCommand && command.ReachesFurther(op.Value) })
 	for _, op := range w.KeyByKey() {
 		if op.If != shard.Always {
 			deletions[string(op.Key)] = t.deletions.LastDeletion(op.Key)
@@ -68,7 +68,7 @@ func (t *Term) detach(in *inputs, w *shard.Write) {
 			_, pending = t.unappliedRow(op.Key) // An entry that changes elements changes their head too.
 		}
 	}
-	in.rows, in.overlay, in.deletion = t.host.State, new(command.Overlay), deletions
+	in.rows, in.state, in.overlay, in.deletion = t.host.State, t.host.State, new(command.Overlay), deletions
 	if pending {
 		in.pending = slices.Clone(in.pending)
 	} else {

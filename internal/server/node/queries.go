@@ -27,6 +27,8 @@ type querier struct {
 	runner  command.Runner
 	view    state.View
 	replies [][]byte
+	// expiring has the listed keys that the read must check (R5): those that seem due, and the next one.
+	expiring []shard.Row
 }
 
 var queriers = sync.Pool{New: func() any {
@@ -57,10 +59,13 @@ func (r *reads) query(ctx context.Context, req *wire.Request, out *wire.Response
 	rows, position, err := r.node.state.Read(req.Shard, req.Keys, out.Rows[:0], arena, &q.view, func() { q.run(req, budget) })
 	hideHeads(rows)
 	asked := min(len(rows), len(req.Keys))
-	rows, out.Reached = rows[:asked], rows[asked:]
+	rows, out.Reached = rows[:asked], append(rows[asked:], q.expiring...)
+	q.expiring = nil
 	switch {
 	case errors.Is(err, state.ErrUnsteady):
-		out.Refusal = *wire.Refuse(wire.Overloaded, "%v; declare its keys, or use EVAL", err)
+		out.Refusal = *wire.Refuse(wire.Overloaded, "%v; declare a script's keys, or use SCAN", err)
+	case errors.Is(err, state.ErrTooManyKeys):
+		out.Refusal = *wire.Refuse(wire.TooLarge, "%v; use SCAN", err)
 	case err != nil || !q.runner.Stopped():
 	case arena.Sparing:
 		arena.Outgrow()
@@ -93,7 +98,7 @@ func abandonment(ctx context.Context) func() bool {
 
 func (q *querier) run(req *wire.Request, budget command.Budget) {
 	q.runner.Begin(budget)
-	q.replies = q.replies[:0]
+	q.replies, q.expiring = q.replies[:0], nil
 	size := 0
 	for i, query := range req.Queries {
 		var reply []byte
@@ -111,6 +116,29 @@ func (q *querier) run(req *wire.Request, budget command.Budget) {
 // Reach implements command.Guard.
 func (q *querier) Reach(key []byte) {
 	if !q.view.Reach(key) {
+		q.runner.Stop()
+	}
+}
+
+// ReachAll implements command.Guard. Only a write asks it.
+func (*querier) ReachAll(shard.Database) {}
+
+// ListKeys implements command.Guard.
+func (q *querier) ListKeys(database shard.Database, visit func(name []byte, certain bool) bool) {
+	now, next := q.runner.Clock.Now(), shard.Row{}
+	listed := q.view.Keys(database, func(name []byte, expiresAt shard.WallTime) bool {
+		row := shard.Row{ExpiresAt: expiresAt}
+		if row.Due(now) && len(q.expiring) < shard.MaxBatchKeys {
+			row.Key, _ = database.Store(name)
+			q.expiring = append(q.expiring, row)
+		} else if expiresAt != 0 && (next.ExpiresAt == 0 || expiresAt < next.ExpiresAt) {
+			next = shard.Row{Key: name, ExpiresAt: expiresAt}
+		}
+		return visit(name, true)
+	})
+	next.Key, _ = database.Store(next.Key)
+	q.expiring = append(q.expiring, next)
+	if !listed {
 		q.runner.Stop()
 	}
 }

@@ -25,7 +25,7 @@ func (r *reads) StandsStill(id shard.ID, s *replica.Standstill) {
 
 // spares reports that the inherited writes cannot change a read's answer.
 func spares(s *replica.Standstill, req *wire.Request) bool {
-	return req.Verb == wire.Get && !slices.ContainsFunc(req.Keys, s.Changed.HasKey) && !slices.ContainsFunc(req.Queries, command.IsScript) ||
+	return req.Verb == wire.Get && !slices.ContainsFunc(req.Keys, s.Changed.HasKey) && !slices.ContainsFunc(req.Queries, command.ReachesFurther) ||
 		req.Verb == wire.Scan && len(req.Range.Prefix) > 0 && !s.Changed.HasTag(shard.Tag(req.Range.Prefix))
 }
 

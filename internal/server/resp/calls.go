@@ -2,7 +2,6 @@ package resp
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/protocol/command"
@@ -21,8 +20,8 @@ var keySpans = [...]keySpan{
 func keyCommands() (table []handler) {
 	for i := range command.Commands {
 		row := &command.Commands[i]
-		if row.RunsScript() {
-			continue // See scripts.go.
+		if row.RunsScript() || row.Keys == command.WholeDatabase {
+			continue // See scripts.go and databases.go.
 		}
 		cmd := handler{name: row.Name, arity: row.Arity, needs: auth.ReadOnly, keys: keySpans[row.Keys], onKeys: row}
 		if row.Has(command.Writes) {
@@ -62,6 +61,8 @@ func (c *conn) stepOf(cmd *handler, a args) (step, *wire.Refusal) {
 	switch {
 	case bad != nil:
 		return step{}, bad
+	case !call.HasPlan() && c.server.level() < call.Level:
+		return step{}, command.ErrLevel(call.Name, call.Level)
 	case !call.HasPlan():
 		return c.commandStep(call), nil
 	}
@@ -193,24 +194,4 @@ func (c *conn) startQuery(s step, words args) {
 		c.request = wire.Request{Verb: wire.Get, Shard: id, Keys: s.keys, Queries: s.queries}
 		c.startRead(options, s.reply)
 	}
-}
-
-// missing names the commands of the parts of Redis that Cascade lacks, by what to say of them.
-var missing = map[string]string{
-	"lists; a sorted set can keep items in order": "lpush rpush lpushx rpushx lpop rpop lmpop blpop brpop blmpop llen lrange lindex linsert " +
-		"lset lrem ltrim lpos lmove blmove rpoplpush brpoplpush",
-	"streams; CS.CHANGES follows a tag's writes": "xadd xread xreadgroup xrange xrevrange xlen xdel xtrim xack xgroup xpending xclaim xautoclaim xinfo xsetid",
-	"functions; use EVAL":                        "function fcall_ro",
-	"commands that block":                        "bzpopmin bzpopmax bzmpop",
-	"lifetimes for single fields": "hexpire hpexpire hexpireat hpexpireat httl hpttl hexpiretime hpexpiretime hpersist " +
-		"hgetex hsetex",
-}
-
-func errUnknownCommand(name []byte) *wire.Refusal {
-	for part, names := range missing {
-		if slices.Contains(strings.Fields(names), keyword(name)) {
-			return invalid("unknown command '%s'; Cascade has no %s", name, part)
-		}
-	}
-	return invalid("unknown command '%.*s'; COMMAND LIST shows what Cascade has", maxQuotedBytes, name)
 }

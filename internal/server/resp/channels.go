@@ -45,9 +45,14 @@ func kindOf(c shard.Channel) channelKind {
 
 var errPatterns = invalid("Cascade has no pattern subscriptions, since one would read every shard's messages; SUBSCRIBE to each channel by name")
 
+func (c *conn) refusePatterns(args) {
+	c.server.refused.count("psubscribe")
+	c.out.refusal(errPatterns)
+}
+
 func channelCommands() []handler {
 	table := []handler{
-		{name: "psubscribe", arity: -2, needs: auth.ReadOnly, inMulti: forbidden, run: func(c *conn, _ args) { c.out.refusal(errPatterns) }},
+		{name: "psubscribe", arity: -2, needs: auth.ReadOnly, inMulti: forbidden, run: (*conn).refusePatterns},
 		{name: "punsubscribe", arity: -1, needs: auth.ReadOnly, inMulti: forbidden, run: (*conn).unsubscribePatterns},
 	}
 	for kind, keys := range map[channelKind]keySpan{plainChannels: {}, shardedChannels: allKeys} {

@@ -111,6 +111,8 @@ func connectionCommands() []handler {
 		{name: "slowlog", arity: -2, needs: auth.ReadOnly, inMulti: forbidden, run: (*conn).slowlog},
 		{name: "command", arity: -1, needs: auth.ReadOnly, inMulti: forbidden, run: (*conn).command},
 		{name: "cluster", arity: -2, needs: auth.ReadOnly, inMulti: forbidden, run: (*conn).cluster},
+		{name: "wait", arity: 3, needs: auth.ReadOnly, run: awaitCopies(false)},
+		{name: "waitaof", arity: 4, needs: auth.ReadOnly, run: awaitCopies(true)},
 		{name: "asking", arity: 1, needs: auth.ReadOnly, run: func(c *conn, _ args) { c.out.OK() }},
 		{name: "multi", arity: 1, needs: auth.ReadOnly, inMulti: runsAtOnce, start: (*conn).beginMulti},
 		{name: "exec", arity: 1, needs: auth.ReadOnly, inMulti: runsAtOnce, start: (*conn).exec},
@@ -143,7 +145,7 @@ func (c *conn) command(a args) {
 			o.Text(name)
 		}
 	default: // Also DOCS, whose refusal makes redis-cli use its built-in help.
-		o.refusal(errSubcommand(a))
+		o.refusal(c.refuseSubcommand(a))
 	}
 }
 

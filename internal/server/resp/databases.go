@@ -1,6 +1,9 @@
 package resp
 
 import (
+	"cmp"
+	"context"
+
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -14,6 +17,7 @@ func databaseCommands() []handler {
 	return []handler{
 		{name: "select", arity: 2, needs: auth.ReadOnly, inMulti: runsAtOnce, start: (*conn).selectDatabase, plan: planNothing},
 		{name: "flushdb", arity: -1, needs: auth.ReadWrite, plan: planFlush},
+		{name: "keys", arity: 2, needs: auth.ReadOnly, plan: planOnDatabase},
 	}
 }
 
@@ -73,14 +77,45 @@ func (c *conn) storeOps(ops []shard.Op) *wire.Refusal {
 	return c.lacksDatabase()
 }
 
-var errOnlyNumbered = invalid("database 0 is spread over all shards, so this cannot be done at once; use SCAN, or SELECT another database")
+// needDatabase refuses a command on all keys in database 0.
+func (c *conn) needDatabase(a args) *wire.Refusal {
+	if c.database == 0 {
+		c.server.refused.count(keyword(a[0]))
+		return command.ErrOnlyNumbered
+	}
+	return c.lacksDatabase()
+}
 
 func planFlush(c *conn, a args) (step, *wire.Refusal) {
-	switch {
-	case len(a) > 2 || len(a) == 2 && !a[1:].name("sync", "async"):
-		return step{}, command.ErrSyntax
-	case c.database == 0:
-		return step{}, errOnlyNumbered
+	return step{ops: []shard.Op{c.database.Flush()}, reply: replyOK}, cmp.Or(command.CheckFlush(a[1:]), c.needDatabase(a))
+}
+
+// planOnDatabase has the engine list or count the keys.
+func planOnDatabase(c *conn, a args) (step, *wire.Refusal) {
+	call, bad := command.Parse(a)
+	if bad = cmp.Or(bad, c.needDatabase(a)); bad != nil {
+		return step{}, bad
 	}
-	return step{ops: []shard.Op{c.database.Flush()}, reply: replyOK}, c.lacksDatabase()
+	call.Keys[0] = c.database.Prefix()
+	return c.commandStep(call), nil
+}
+
+// countAtOnce answers DBSIZE from one position, or reports that the database is too large for that.
+func (c *conn) countAtOnce(a args) bool {
+	s, bad := planOnDatabase(c, a)
+	r := result{refusal: bad}
+	if bad == nil {
+		ctx, cancel := context.WithTimeout(c.server.ctx, c.server.opts.Timeout)
+		defer cancel()
+		c.stamp()
+		id, _ := s.home(c.server.opts.Shards)
+		req := wire.Request{Verb: wire.Get, Shard: id, Keys: s.keys, Queries: s.queries, MaxAge: c.view.plainAge()}
+		c.pause()
+		c.await(func() { r = c.server.backend.read(ctx, &req, &c.view, false) })
+	}
+	if tooLarge(r.refusal) {
+		return false
+	}
+	s.answer(&c.out, &r)
+	return true
 }

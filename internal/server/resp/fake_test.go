@@ -149,8 +149,10 @@ type fakeLog struct {
 func (l fakeLog) Row(key []byte) shard.Row              { return l.rows[string(key)] }
 func (fakeLog) DeletedFrom([]byte, shard.Position) bool { return false }
 
-func (fakeLog) Reach([]byte) {}
-func (fakeLog) UseTime(bool) {}
+func (fakeLog) Reach([]byte)                                     {}
+func (fakeLog) ReachAll(shard.Database)                          {}
+func (fakeLog) ListKeys(shard.Database, func([]byte, bool) bool) {}
+func (fakeLog) UseTime(bool)                                     {}
 
 var fakeScripting = command.Scripting{Interpreter: script.New(shard.MaxBatchBytes, shard.MaxBatchBytes), Guard: fakeLog{}, Shards: testShards}
 

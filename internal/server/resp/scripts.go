@@ -154,7 +154,7 @@ func planScriptCommand(c *conn, a args) (step, *wire.Refusal) {
 	case sub == "kill" && len(a) == 2: // A script ends by itself, within its budget.
 		return failing("NOTBUSY No scripts in execution right now."), nil
 	}
-	return step{}, errSubcommand(a)
+	return step{}, c.refuseSubcommand(a)
 }
 
 func (c *conn) loadScript(source []byte) (step, *wire.Refusal) {

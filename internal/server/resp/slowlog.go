@@ -78,7 +78,7 @@ func (c *conn) slowlog(a args) {
 			c.out.refusal(invalid("count should be greater than or equal to -1"))
 		}
 	case sub != "reset" || len(a) != 2:
-		c.out.refusal(errSubcommand(a))
+		c.out.refusal(c.refuseSubcommand(a))
 	case c.login.access < auth.Admin:
 		c.out.refusal(errNeedsAdmin("slowlog reset"))
 	default:

@@ -35,10 +35,12 @@ func newBench(t testing.TB) *bench {
 	return b
 }
 
-func (*bench) Row([]byte) shard.Row                    { return shard.Row{} }
-func (*bench) DeletedFrom([]byte, shard.Position) bool { return false }
-func (*bench) Reach([]byte)                            {}
-func (*bench) UseTime(bool)                            {}
+func (*bench) Row([]byte) shard.Row                             { return shard.Row{} }
+func (*bench) DeletedFrom([]byte, shard.Position) bool          { return false }
+func (*bench) Reach([]byte)                                     {}
+func (*bench) ReachAll(shard.Database)                          {}
+func (*bench) ListKeys(shard.Database, func([]byte, bool) bool) {}
+func (*bench) UseTime(bool)                                     {}
 
 // wordsOf returns the command by which every test runs a script.
 func wordsOf(source string) []string { return []string{"eval", source, "2", "{t}a", "{t}b", "x", "4"} }

@@ -11,8 +11,9 @@ import (
 
 // reach is what a View knows of such keys.
 type reach struct {
-	places map[string]int // Of all keys among the heads, once there is such a key.
-	missed bool           // Some row may not be that of the position.
+	places   map[string]int // Of all keys among the heads, once there is such a key.
+	missed   bool           // Some row may not be that of the position.
+	unlisted shard.Database // One whose keys it has been asked for, and has yet to walk.
 }
 
 const (
@@ -20,18 +21,32 @@ const (
 	maxReadTries   = 8
 )
 
-// ErrUnsteady ends a read whose keys depend on data that keeps changing.
-var ErrUnsteady = errors.New("the script met other keys each time that it was tried")
+var (
+	// ErrUnsteady ends a read whose keys depend on data that keeps changing.
+	ErrUnsteady = errors.New("the keys of the read kept changing while it was tried")
+	// ErrTooManyKeys ends one that lists a large database, or reaches very many keys.
+	ErrTooManyKeys = errors.New("the read has too many keys to take at one position")
+)
 
 // Read is Get, and lets read look at the same position through v. It may call read again, and only the last call counts.
 // The rows of the keys that read has reached follow those of the given keys.
 func (s *Store) Read(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena, v *View, read func()) ([]shard.Row, shard.Position, error) {
 	first := len(rows)
+	defer v.endLists()
 	for range maxReadTries {
 		v.reach = reach{}
 		found, position, err := s.readOnce(id, keys, rows[:first], arena, v, read)
-		if err != nil || !v.reach.missed {
+		switch {
+		case err != nil || !v.reach.missed:
 			return found, position, err
+		case v.reach.unlisted == 0:
+		case arena.Sparing:
+			arena.Outgrow()
+			return found[:first], 0, ErrOutgrown
+		default:
+			if err := v.startList(v.reach.unlisted); err != nil {
+				return found[:first], 0, err
+			}
 		}
 		rows, keys = found, make([][]byte, 0, len(found)-first)
 		for i := range found[first:] {
@@ -54,7 +69,7 @@ func (v *View) Reach(key []byte) bool {
 	}
 	place := len(v.heads)
 	if place >= maxReachedKeys {
-		v.err = ErrTooLarge
+		v.err = ErrTooManyKeys
 		return false
 	}
 	var position shard.Position

@@ -27,6 +27,7 @@ type View struct {
 	err      error
 	next     int // Where Row starts to search.
 	reach    reach
+	lists    []*keyList
 
 	page []shard.Row
 	key  []byte
