@@ -66,7 +66,8 @@ func testCluster(t *testing.T, gateways int) {
 	for name, test := range map[string]func(*testing.T, *cascade.Client){
 		"Values": testValues, "Conditions": testConditions, "RequestID": testRequestID, "Expiry": testExpiry,
 		"Hashes": testHashes, "Sets": testSets, "SortedSets": testSortedSets, "WrongTypes": testWrongTypes, "LargeCollections": testLargeCollections,
-		"CommandsOnStrings":       testCommandsOnStrings,
+		"CommandsOnStrings": testCommandsOnStrings,
+		"Databases":         testDatabases, "Scripts": testScripts,
 		"AFeedMirrorsACollection": testAFeedMirrorsACollection,
 		"MultiGet":                testMultiGet, "Scan": testScan, "ReadRule": testReadRule, "BadInput": testBadInput, "Async": testAsync,
 		"NoOptionCancelsAnother": testNoOptionCancelsAnother, "ExpirySurvivesBeingWrittenBack": testExpirySurvivesBeingWrittenBack,

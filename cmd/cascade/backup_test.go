@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 func TestBackupCommands(t *testing.T) {
 	t.Setenv("CASCADE_ADDR", devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 2}).Addr())
 	const first, second = `{"key":"{u}a","value_base64":"/wA="}` + "\n", `{"key":"{u}b","value":"text"}` + "\n"
+	const seventh = `{"database":7,"key":"{u}a","value":"own"}` + "\n" + `{"database":7,"key":"s","type":"set","members":[{"name":"m"}]}` + "\n"
 	dir := filepath.Join(t.TempDir(), "backup")
 	if err := os.MkdirAll(filepath.Join(dir, "lost+found"), 0o700); err != nil { // As on a new volume.
 		t.Fatal(err)
@@ -27,6 +29,21 @@ func TestBackupCommands(t *testing.T) {
 		{"del --tag u", "", "", ""},
 		{"restore DIR", "", "", "restored 2 rows"},
 		{"export", "", first + second, "exported 2 rows"},
+		{"import", `{"key":"cascade:restoring:{}0007}s","value":""}`, "", "is Cascade's own"},
+		{"import", `{"database":4096,"key":"k","value":""}`, "", "from 0 to 4095"},
+		{"import", seventh, "", "imported 2 rows"},
+		{"del --tag u", "", "", ""},
+		{"backup DIR7", "", "", "backed up 2 rows"},
+		{"put --database 7 {u}a changed", "", "", ""},
+		{"put --database 8 {u}a other", "", "", ""},
+		{"restore --database 7 DIR7", "", "", "restored database 7"},
+		{"get --database 7 {u}a", "", "own", ""},
+		{"del --database 7 {u}a", "", "", ""},
+		{"del --database 7 s", "", "", ""},
+		{"restore DIR7", "", "", "already has data"},
+		{"del --database 8 {u}a", "", "", ""},
+		{"restore DIR7", "", "", "restored 2 rows"},
+		{"export", "", strings.Join(slices.Sorted(strings.Lines(seventh)), ""), "exported 2 rows"},
 		{"export --resume", "", "", "only an export to a FILE"},
 	} {
 		var output, said strings.Builder

@@ -116,7 +116,7 @@ func TestWatchPrintsMembers(t *testing.T) {
 	err := printEvent(&out, cascade.Event{Position: 7, Changes: []cascade.Change{
 		{Kind: cascade.MembersChanged, Key: "s", Type: cascade.TypeSet, Whole: true, Members: []cascade.Member{{Name: "a"}}},
 		{Kind: cascade.MembersChanged, Key: "z", Type: cascade.TypeSortedSet, Removed: []string{"b"}},
-	}})
+	}}, 0)
 	if err != nil || out.String() != "7\tnew-set\ts\n7\tput-member\ts\ta\n7\tdel-member\tz\tb\n" {
 		t.Errorf("got %q, %v", &out, err)
 	}

@@ -39,6 +39,14 @@ var (
 	placePrefix    = []byte{placeMark}
 )
 
+// elementPrefixes returns those of all the elements of a large collection.
+func elementPrefixes(t shard.Type) [][]byte {
+	if t == shard.TypeSortedSet {
+		return [][]byte{memberPrefixes[t], placePrefix}
+	}
+	return [][]byte{memberPrefixes[t]}
+}
+
 // maxSmallBytes of members lie in a head, all of which each change logs. A collection that has passed it stays large.
 const maxSmallBytes = 1 << 10
 

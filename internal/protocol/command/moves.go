@@ -17,11 +17,13 @@ func (r *Runner) duplicate(row, replaced shard.Row) {
 	}
 	if row.Type.IsLarge() {
 		effects := []shard.Effect{Clear(to)}
-		r.source.Walk(from, shard.Walk{Expect: Size(row)}, func(name, value []byte) bool {
-			key := shard.AppendElementKey(nil, to, name)
-			effects = append(effects, shard.Effect{Kind: shard.PutElement, Key: key, Value: bytes.Clone(value)})
-			return r.visit() && r.hold(item{key, value})
-		})
+		for _, prefix := range elementPrefixes(row.Type &^ shard.Large) {
+			r.source.Walk(from, shard.Walk{Prefix: prefix, Expect: Size(row)}, func(name, value []byte) bool {
+				key := shard.AppendElementKey(nil, to, name)
+				effects = append(effects, shard.Effect{Kind: shard.PutElement, Key: key, Value: bytes.Clone(value)})
+				return r.visit() && r.hold(item{key, value})
+			})
+		}
 		for _, effect := range effects {
 			r.store.Apply(effect)
 		}

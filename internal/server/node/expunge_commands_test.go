@@ -35,10 +35,10 @@ var (
 		filler           string // Makes a collection large.
 		stores, removals []string
 	}{
-		{"", []string{"SET % @", "SETNX % @", "SETEX % 9999 @", "PSETEX % 9999999 @", "MSET % @", "GETSET % @", "APPEND % @", "CS.SET % @", "CS.BATCH SET % @", "FCALL CS.SET 1 % % @", "MULTI; SET % @; EXEC",
+		{"", []string{"SET % @", "SETNX % @", "SETEX % 9999 @", "PSETEX % 9999999 @", "MSET % @", "GETSET % @", "APPEND % @", "SETRANGE % 0 @", "MSETNX % @", "SET $ @; RENAME $ %", "SET $ @; COPY $ %; DEL $", "CS.SET % @", "CS.BATCH SET % @", "FCALL CS.SET 1 % % @", "MULTI; SET % @; EXEC",
 			"EVAL redis.call('set',KEYS[1],'@') 1 %", "SCRIPT LOAD return(redis.call('set',ARGV[1],ARGV[2])); EVALSHA 873fba7c10386e8c455ae3a6fd613a3ccc18ba6f 1 $ % @"},
-			[]string{"SETEX % 9999 x", "MSET % x", "CS.SET % x", "GETEX % PX 1", "GETSET % x", "GETDEL %", "SET % x GET"}},
-		{"HSET % m? x", []string{"HSET % @ @", "HMSET % @ @", "HSETNX % @ @", "CS.WRITE % ID @ DO HSET % @ @", "HINCRBY % @ 1", "HINCRBYFLOAT % @ 1"},
+			[]string{"SETEX % 9999 x", "MSET % x", "CS.SET % x", "GETEX % PX 1", "GETSET % x", "GETDEL %", "DELIFEQ % @", "SET $ x; RENAME $ %", "SET % x GET"}},
+		{"HSET % m? x", []string{"HSET % @ @", "HMSET % @ @", "HSETNX % @ @", "CS.WRITE % ID @ DO HSET % @ @", "HINCRBY % @ 1", "HINCRBYFLOAT % @ 1", "HSET % @ @; RENAME % $; RENAMENX $ %"},
 			[]string{"HDEL % @", "HSET % @ x; HDEL % @", "MULTI; HGET % @; DEL %; EXEC"}},
 		{"SADD % m?", []string{"SADD % @", "SADD $ @; SMOVE $ % @", "SADD $ @; SUNIONSTORE % % $; DEL $", "SADD % @; SINTERSTORE % % %", "SADD % @; SDIFFSTORE % % $"},
 			[]string{"SREM % @", "SMOVE % $ @; DEL $", "SADD $ @; SDIFFSTORE % % $; DEL $", "SINTERSTORE % % $", "SPOP % 999"}},
@@ -52,11 +52,13 @@ var (
 type erasure struct{ filler, store, removal string }
 
 func erasureCases() []erasure {
-	cases := []erasure{{"", "PUBLISH $ @", "PING"}, {"", "SPUBLISH $ @", "PING"}, {"", "CS.SET {@} @ EX 9999", "CS.DELTAG @"}}
+	cases := []erasure{{"", "PUBLISH $ @", "PING"}, {"", "SPUBLISH $ @", "PING"}, {"", "CS.SET {@} @ EX 9999", "CS.DELTAG @"},
+		{"", "SELECT 7; SET $ @; SELECT 0", "SELECT 7; FLUSHDB; SELECT 0"}, {"", "SELECT 8; HSET $ @ @; SELECT 0", "SELECT 8; DEL $; SELECT 0"},
+	}
 	for _, removal := range anyKeysRemovals {
 		cases = append(cases, erasure{"", "SETEX $ 9999 @", removal}, erasure{"HSET $ m? x", "HSET $ @ @", removal})
 	}
-	for _, store := range []string{"INCR $", "INCRBY $ 1", "DECR $", "DECRBY $ 1", "CS.INCRBY $ 1"} {
+	for _, store := range []string{"INCR $", "INCRBY $ 1", "DECR $", "DECRBY $ 1", "CS.INCRBY $ 1", "INCRBYFLOAT $ 1", "SETBIT $ 1 1"} {
 		cases = append(cases, erasure{"", store, "DEL $"})
 	}
 	for _, of := range typesScripts {

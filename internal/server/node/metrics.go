@@ -98,6 +98,9 @@ func (c collector) describeNode(out chan<- prometheus.Metric) {
 	out <- web.Histogram("read_duration_seconds", "From a read's arrival until its answer is ready, estimated from a sample.", &traffic.ReadLatency)
 	out <- web.Histogram("write_duration_seconds", "From a write's arrival at its primary until it has committed.", &traffic.WriteLatency)
 	out <- web.Histogram("command_duration_seconds", web.CommandsHelp, &traffic.CommandLatency)
+	if redis := n.redis.Load(); redis != nil {
+		web.DescribeRefused(out, redis.Refused())
+	}
 }
 
 // describeLoad shows where work waits, and what becomes of writes.

@@ -41,9 +41,13 @@ const (
 	// These often leave little of a collection, so they are drawn less often.
 	drasticForms = "~SPOP s all|SINTERSTORE s s s|SDIFFSTORE s s s|ZREMRANGEBYRANK z n n|ZREMRANGEBYSCORE z end end|ZREMRANGEBYLEX lex name name|ZPOPMIN z n|" +
 		"ZPOPMAX z n|ZMPOP two z z side|ZMPOP 1 z side COUNT n|ZRANGESTORE z z n n ranging|ZRANGESTORE z z end end BYSCORE|" +
-		"ZINTERSTORE z two z zs combining|ZDIFFSTORE z 2 z zs|DEL k|DEL any|PEXPIREAT k 1 f|EXPIRE k -1 f"
+		"ZINTERSTORE z two z zs combining|ZDIFFSTORE z 2 z zs|DEL k|DEL any|RENAME k any|RENAME h h|COPY z z REPLACE|PEXPIREAT k 1 f|EXPIRE k -1 f"
 	otherForms = "GET k|MGET k k|STRLEN k|TYPE k|EXISTS k k|INCR any|SET any v|SET any v o GET|SET any v o|SETNX any v|GETSET any v|GETDEL k|GETEX k PERSIST|" +
-		"EXPIREAT k t|EXPIREAT k t f|EXPIREAT k t f f|PERSIST k|EXPIRETIME k|PING"
+		"EXPIREAT k t|EXPIREAT k t f|EXPIREAT k t f f|PERSIST k|EXPIRETIME k|PING|TOUCH k k|SET any v IFEQ v|SET any v IFEQ v GET|DELIFEQ any v|" +
+		"MSETNX any v any v|INCRBYFLOAT any score|GETRANGE any n n|SETRANGE any n v|SETBIT any n bit|GETBIT any n|BITCOUNT any|BITCOUNT any n n unit|" +
+		"BITPOS any bit|BITPOS any bit n|BITPOS any bit n n unit|COPY k any replacing|RENAMENX k any"
+	// These are for a numbered database, which half of the connections have.
+	databaseForms = "~KEYS pattern|DBSIZE"
 )
 
 // collectionDraw draws commands on the keys of one tag.
@@ -53,9 +57,16 @@ type collectionDraw struct {
 	choices map[string][]string
 }
 
+// databaseOfSeed gives half of the connections a database each. They all use the same names, without a tag.
+func databaseOfSeed(seed uint64) uint64 { return seed * ((seed + seed/2 + seed/4) % 2) }
+
 func newCollectionDraw(seed uint64) *collectionDraw {
 	d := &collectionDraw{Rand: rand.New(rand.NewPCG(seed, *comparedSeed)), choices: map[string][]string{}}
-	own := func(keys string) string { return strings.ReplaceAll(keys, "@", fmt.Sprintf("{c%d}", seed)) }
+	prefix, further := fmt.Sprintf("{c%d}", seed), ""
+	if databaseOfSeed(seed) != 0 {
+		prefix, further = "c0", strings.Repeat("|"+databaseForms, 4)+"|FLUSHDB"
+	}
+	own := func(keys string) string { return strings.ReplaceAll(keys, "@", prefix) }
 	mostly := func(keys string) string { return own(strings.Repeat(keys+"|", 6) + "@any") }
 	members := []string{`""`, "1", "2", "10", `"\xff"`}
 	for _, letter := range "abcdefghij" { // A few long ones make a collection large.
@@ -78,10 +89,14 @@ func newCollectionDraw(seed uint64) *collectionDraw {
 		"combining": "||WITHSCORES|WITHSCORES|WEIGHTS 2 -1|WEIGHTS 0.5 3|WEIGHTS 1 x|AGGREGATE MIN|AGGREGATE max|AGGREGATE BAD",
 		"eval": `EVAL "return redis.pcall(unpack(ARGV))"|EVAL "return {pcall(redis.call,unpack(ARGV))}"|EVAL_RO "return redis.call(unpack(ARGV))"|` +
 			`EVAL "redis.setresp(3) return redis.call(unpack(ARGV))"`,
-		"o":    "NX|XX|KEEPTTL",
-		"t":    "8000000000|9000000000",
-		"f":    "NX|XX|GT|LT",
-		"form": strings.Repeat(strings.Join([]string{hashForms, setForms, sortedForms, otherForms, ""}, "|"), 3) + drasticForms,
+		"bit":       "0|1|0|1|2",
+		"unit":      "|BIT|byte|BAD",
+		"replacing": "|REPLACE|BAD",
+		"pattern":   "*|*1|c[0-9]*h?|cascade*",
+		"o":         "NX|XX|KEEPTTL",
+		"t":         "8000000000|9000000000",
+		"f":         "NX|XX|GT|LT",
+		"form":      strings.Repeat(strings.Join([]string{hashForms, setForms, sortedForms, otherForms, ""}, "|"), 3) + drasticForms + further,
 	} {
 		d.choices[word] = strings.Split(choices, "|")
 	}
@@ -176,6 +191,9 @@ func TestCollectionsAgreeWithValkey(t *testing.T) {
 				ours.send(encode("HELLO", fmt.Sprint(2+seed%2)) + encode([]string{"READONLY", "READWRITE"}[seed/2%2]))
 				ours.receiveMany(2)
 				valkey.do("HELLO %d", 2+seed%2)
+				selection := fmt.Sprintf("SELECT %d => +OK", databaseOfSeed(seed))
+				ours.play(selection)
+				valkey.play(selection)
 				for compared.Load() < int64(*comparedCommands) {
 					n, outage := compareBatch(t, d, ours, valkey, batch)
 					if outage {

@@ -23,7 +23,7 @@ import (
 )
 
 // These tests need redis-cli, redis-benchmark, valkey-server, Debian's
-// python3-redis, php-cli and php-redis, and Node with `npm ci` run in testdata and in examples/node.
+// python3-redis, python3-django-redis, php-cli and php-redis, and Node with `npm ci` run in testdata and in examples/node.
 // A missing tool fails them.
 
 var python = flag.String("python", "/usr/bin/python3", "a Python that has redis-py")

@@ -25,10 +25,10 @@ import (
 // edgeForms has the arguments of each command that a server does more with than pass it on. Package command draws the others.
 // A word in capitals is drawn from edgeWords, the words between brackets are repeated, and a bar parts two forms.
 var edgeForms = map[string]string{
-	"quit reset readonly readwrite role asking multi exec discard unwatch dbsize cs.homes time": "",
-	"get strlen type ttl pttl expiretime pexpiretime getdel incr decr persist":                  "KEY",
-	"mget exists del unlink watch cs.token":                                                     "[ KEY ]",
-	"subscribe ssubscribe psubscribe unsubscribe sunsubscribe punsubscribe":                     "[ KEY ]",
+	"quit reset readonly readwrite role asking multi exec discard unwatch dbsize cs.homes time flushdb": "",
+	"get strlen type ttl pttl expiretime pexpiretime getdel incr decr persist":                          "KEY",
+	"mget exists del unlink touch watch cs.token":                                                       "[ KEY ]",
+	"subscribe ssubscribe psubscribe unsubscribe sunsubscribe punsubscribe":                             "[ KEY ]",
 
 	"expire pexpire expireat pexpireat incrby decrby cs.incrby": "KEY COUNT",
 	"setnx getset publish spublish":                             "KEY VALUE",
@@ -37,6 +37,9 @@ var edgeForms = map[string]string{
 	"eval eval_ro":       "return(1) 1 KEY [ VALUE ] | VALUE COUNT [ KEY ] | return(1) 0",
 	"evalsha evalsha_ro": "VALUE COUNT [ KEY ]",
 	"script":             "load VALUE | exists [ VALUE ] | flush",
+	"keys":               "PATTERN",
+	"wait":               "COUNT COUNT",
+	"waitaof":            "1 1 COUNT",
 	"set":                "KEY VALUE | KEY VALUE get px COUNT | KEY VALUE [ nx ]",
 	"setex psetex":       "KEY COUNT VALUE",
 	"getex":              "KEY exat COUNT | KEY persist",
@@ -68,7 +71,7 @@ var edgeForms = map[string]string{
 }
 
 // neverServed has the commands that only get errors from edgeCluster's server, or for these words.
-var neverServed = []string{"psubscribe", "exec", "discard", "cluster", "cs.tag", "cs.resume", "evalsha", "evalsha_ro"}
+var neverServed = []string{"psubscribe", "exec", "discard", "cluster", "cs.tag", "cs.resume", "evalsha", "evalsha_ro", "keys", "flushdb"}
 
 // edgeWords has the words at and around the limits. A # stands for the repetition.
 var edgeWords = map[string][]string{

@@ -103,6 +103,8 @@ func TestStockClientsNoticeNoNodesDeath(t *testing.T) {
 	keep(countWithGoRedis(t, addr))
 	keep(count(t, *python, "locking.py", portOf(addr)))
 	keep(count(t, "node", "locking.js", portOf(addr)))
+	keep(count(t, *python, "caching.py", portOf(addr)))
+	keep(count(t, "node", "caching.js", portOf(addr)))
 	keep(count(t, "go", "-C", "redsync", "run", ".", portOf(addr)))
 	awaitRounds := func() {
 		for _, rounds := range counters {

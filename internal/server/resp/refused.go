@@ -41,9 +41,6 @@ type refusals struct {
 func (r *refusals) count(name string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.counts == nil {
-		r.counts = map[string]uint64{}
-	}
 	r.counts[name]++
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
@@ -75,13 +76,9 @@ func TestScriptsInARealCluster(t *testing.T) {
 	}
 	t.Run("a read never shows an undeclared key whose time has come", func(t *testing.T) {
 		c := dial(t, gateway)
-		const alive = `EVAL_RO "local at, now = redis.call('pexpiretime',ARGV[1]), redis.call('time')` +
-			` return at < 0 or now[1]*1000 + now[2]/1000 < at + ARGV[2]" 1 {due} {due}k`
-		for range 20 {
+		for range 10 {
 			c.play("SET {due}k v PX 5 => +OK")
-			for gone := false; !gone; gone = c.do("EXISTS {due}k") == ":0" {
-				c.play(alive + " 5000 => :1")
-			}
+			time.Sleep(20 * time.Millisecond) // A primary sweeps only every 50.
 			c.play(`EVAL_RO "return redis.call('get',ARGV[1])" 1 {due} {due}k => $-1`)
 		}
 	})

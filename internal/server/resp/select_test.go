@@ -1,33 +1,194 @@
 package resp
 
 import (
+	"fmt"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// ioredis only reports the error of the SELECT with which it begins, and then sends its commands.
-func TestAConnectionWhoseSelectWasRefusedReachesNoKey(t *testing.T) {
-	const refused = " => -ERR this connection's SELECT was refused...\n"
-	const script = "SET k zero => +OK\nREADONLY => +OK\nGET k => 'zero'\nSELECT 1 => -ERR DB index is out of range\n" +
+// In each of these, @ stands for a database of the run's own, and % for what its stored keys start with.
+var databasePlays = map[string]string{
+	"any keys together": `
+		SELECT @                      => +OK
+		MSET a 1 b 2 {x}c 3 {y}d 4    => +OK
+		MULTI                         => +OK
+		INCR a                        => +QUEUED
+		RENAME b e                    => +QUEUED
+		DEL {x}c                      => +QUEUED
+		KEYS [a-e]                    => +QUEUED
+		DBSIZE                        => +QUEUED
+		EXEC                          => [:2 +OK :1 ['a' 'e'] :3]
+		ZADD z 1 m                    => :1
+		ZMPOP 2 none z MIN            => ['z' [['m' '1']]]
+		EVAL "return {KEYS[1],redis.call('get','e')}" 1 a      => ['a' '2']
+		EVAL_RO "return redis.call('keys','{*')" 0             => ['{y}d']
+		SCAN 0 MATCH {y}* COUNT 100   => ['0' ['{y}d']]
+		CS.SCAN "" FROM a LIMIT 1     => [['e' '2'] # #]
+		CS.BATCH SET f 5 DEL e        => [[:1 :1] # #]
+		CS.MGET 2 f e                 => [['5' # # #] [$-1 # # :0]]
+		CS.READ f DO GETRANGE f 0 0   => ['5' # #]
+		CS.CHANGES DB @ AFTER 0       => [[...[# 'set' 'f' '5' :0 :@]...] # #]
+		CLIENT INFO                   => '... db=@ ...'
+		EVAL "redis.call('flushdb') redis.call('set','g',1) return redis.call('keys','*')" 0 => ['g']
+		MULTI                         => +OK
+		FLUSHDB                       => +QUEUED
+		DBSIZE                        => +QUEUED
+		EXEC                          => [+OK :0]
+		CS.CHANGES DB @ AFTER 0       => [[[# 'flushdb' '' $-1 :0 :@]] # #]`,
+	"no way from one to another": `
+		SET k@ zero                   => +OK
+		SELECT @                      => +OK
+		GET k@                        => $-1
+		SET k@ own                    => +OK
+		SET %k@ nested                => +OK
+		MGET k@ %k@                   => ['own' 'nested']
+		CS.DELTAG x                   => -ERR a tag is given without braces, and can be deleted only in database 0...
+		COPY k@ j DB 0                => -ERR COPY stays within one database...
+		MULTI                         => +OK
+		SELECT 0                      => -ERR a transaction stays in one database...
+		EXEC                          => -EXECABORT ...
+		SELECT 0                      => +OK
+		GET k@                        => 'zero'
+		GET %k@                       => -ERR a key of this form is Cascade's own...
+		MGET k@ %k@                   => -ERR a key of this form...
+		DEL %k@                       => -ERR a key of this form...
+		HLEN %k@                      => -ERR a key of this form...
+		WATCH %k@                     => -ERR a key of this form...
+		UNWATCH                       => +OK
+		CS.GET %k@                    => -ERR a key of this form...
+		CS.MGET 1 %k@                 => -ERR a key of this form...
+		CS.SCAN %                     => -ERR a key of this form...
+		CS.DEL %k@                    => -ERR a key of this form...
+		CS.BATCH DEL %k@              => -ERR a key of this form...
+		CS.READ %k@ DO GET %k@        => -ERR a key of this form...
+		EVAL "return 1" 1 %k@         => -ERR a key of this form...
+		EVAL "return redis.call('get',ARGV[1])" 1 k@ %k@ => -ERR a key of this form...
+		SCAN 0 MATCH %* COUNT 10000   => ['...' []]
+		KEYS *                        => -ERR database 0 is spread over all shards...
+		FLUSHDB                       => -ERR database 0 is spread over all shards...
+		SELECT 4096                   => -ERR DB index is out of range
+		SELECT @                      => +OK
+		FLUSHDB                       => +OK
+		RESET                         => +RESET
+		GET k@                        => 'zero'`,
+	"the longest key": `
+		SELECT @ => +OK
+		HSET ` + strings.Repeat("k", shard.MaxKeyBytes) + ` f ` + strings.Repeat("v", 2000) + ` => :1
+		HSTRLEN ` + strings.Repeat("k", shard.MaxKeyBytes) + ` f => :2000
+		GET ` + strings.Repeat("k", shard.MaxKeyBytes+1) + ` => -TOOLARGE a key has 1025 bytes...`,
+}
+
+func TestDatabasesInARealCluster(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Followers: 1, Shards: testShards, GatewaysPerRegion: 1})
+	gateway, next := cluster.Gateways[0].RESP, shard.Database(shard.Databases)
+	own := func(play string) string {
+		next--
+		return strings.NewReplacer("@", fmt.Sprint(next), "%", string(next.Prefix())).Replace(play)
+	}
+	for _, addr := range []string{cluster.Nodes[3].RESP, cluster.Nodes[3].Addr, gateway} {
+		for name, play := range databasePlays {
+			t.Run(name, func(t *testing.T) {
+				connect := func(mode string) *client {
+					c := dial(t, addr)
+					c.send(encode(mode)) // The cluster port knows a Redis client by this form.
+					c.expect(mode, c.receive(), "+OK")
+					return c
+				}
+				connect("READWRITE").play(own(play))
+				connect("READONLY").play(own(play))
+				connect("READONLY").playAtOnce(own(play))
+			})
+		}
+	}
+	t.Run("a list is that of one position", func(t *testing.T) { listWhileRenaming(t, gateway) })
+	t.Run("a list has no key whose time has come", func(t *testing.T) {
+		c := dial(t, gateway)
+		c.play("SELECT 2 => +OK")
+		for range 10 {
+			c.play("SET due v PX 5 => +OK")
+			time.Sleep(20 * time.Millisecond) // A primary sweeps only every 50.
+			c.play("KEYS * => []\nDBSIZE => :0")
+		}
+	})
+}
+
+// listWhileRenaming moves keys from one end of a database to the other. It takes several pages of a walk.
+func listWhileRenaming(t *testing.T, addr string) {
+	const keys = 40_000
+	c := dial(t, addr)
+	c.play("SELECT 1 => +OK\nMSET a1 v a2 v => +OK")
+	for first := 0; first < keys; first += 5000 {
+		c.play(fmt.Sprintf(`EVAL "for i=%d,%d do redis.call('set','m'..i,1) end" 0 => $-1`, first, first+4999))
+	}
+	var moving, listing sync.WaitGroup
+	stop := make(chan struct{})
+	for i := 1; i <= 2; i++ {
+		moving.Go(func() {
+			c := dial(t, addr)
+			for c.play("SELECT 1 => +OK"); ; {
+				select {
+				case <-stop:
+					return
+				default:
+					c.play(fmt.Sprintf("RENAME a%d z%[1]d => +OK\nRENAME z%[1]d a%[1]d => +OK", i))
+				}
+			}
+		})
+	}
+	for _, play := range []string{
+		fmt.Sprintf("DBSIZE => :%d\n", keys+2), `EVAL_RO "return #redis.call('keys','[az]?')" 0 => :2` + "\n",
+		fmt.Sprintf("MULTI => +OK\nSET m1 2 => +QUEUED\nDBSIZE => +QUEUED\nEXEC => [+OK :%d]\n", keys+2),
+	} {
+		listing.Go(func() { dial(t, addr).play("SELECT 1 => +OK\n" + strings.Repeat(play, 15)) })
+	}
+	listing.Wait()
+	close(stop)
+	moving.Wait()
+}
+
+// ioredis only reports the error of the SELECT with which it begins, and would then use database 0.
+func TestBelowItsLevelADatabaseIsSelectedAndReachesNoKey(t *testing.T) {
+	const refused = " => -ERR 'select' needs feature level 5...\n"
+	const script = "SET k zero => +OK\nREADONLY => +OK\nSELECT 1 => +OK\n" +
 		"SET k one" + refused + "GET k" + refused + "MGET k j" + refused + "CS.GET k" + refused + "FCALL CS.DEL 1 k k" + refused +
-		"HSET h f v" + refused + "SCAN 0" + refused + "DBSIZE" + refused + "WATCH k" + refused +
-		"MULTI => +OK\nDEL k" + refused + `EXEC => -EXECABORT ...
-		PING => +PONG
-		SELECT 0 => +OK
-		GET k => 'zero'
-		MULTI => +OK
-		SET k one => +QUEUED
-		SELECT one => -ERR value is not an integer...
-		EXEC => -EXECABORT ...
-		GET k` + refused + `RESET => +RESET
-		MULTI => +OK
-		SELECT 0 => +QUEUED
-		GET k => +QUEUED
-		EXEC => [+OK 'zero']`
+		"HSET h f v" + refused + "SCAN 0" + refused + "DBSIZE" + refused + "FLUSHDB" + refused + "WATCH k" + refused + "SELECT 0 => +OK\nGET k => 'zero'"
 	for _, gateway := range []bool{false, true} {
-		_, addr := newFake().serve(t, Options{Gateway: gateway, MaxAge: shard.MaxAge, Level: func() shard.Level { return shard.NewestLevel }})
+		_, addr := newFake().serve(t, Options{Gateway: gateway, MaxAge: shard.MaxAge})
 		dial(t, addr).play(script)
 		dial(t, addr).playAtOnce(script)
+	}
+}
+
+func TestATokensRightsHoldInADatabase(t *testing.T) {
+	rights := map[string]auth.Access{"reader": auth.ReadOnly, "writer": auth.ReadWrite}
+	_, addr := newFake().serve(t, Options{Level: func() shard.Level { return shard.Level5 }, Authorize: func(token string) auth.Access { return rights[token] }})
+	dial(t, addr).play(`
+		SELECT 1                                => -NOAUTH ...
+		AUTH writer                             => +OK
+		SCAN 0                                  => -NOPERM ...
+		SCAN 0 MATCH cascade:restoring:{}0001}* => -NOPERM ...
+		SELECT 1                                => +OK
+		SCAN 0                                  => ['0' []]
+		FLUSHDB                                 => +OK
+		AUTH reader                             => +OK
+		KEYS *                                  => []
+		FLUSHDB                                 => -NOPERM ...
+		EVAL "return redis.call('flushdb')" 0   => -ERR Write commands are not allowed...`)
+}
+
+func TestWhatIsRefusedIsCountedUnderFewNames(t *testing.T) {
+	c := newFake().connect(t)
+	c.pipeline("LPUSH l 1", "lpush l 2", "hunter2", "hunter3", "CLIENT TRACKING on", "CLIENT hunter2", "MSET a 1 b 2", "MULTI", "GET a", "GET b", "EXEC", "KEYS *", "PSUBSCRIBE *")
+	want := "'# Refused|refused_client:1|refused_client|tracking:1|refused_keys:1|refused_lpush:2|refused_mset:1|refused_multi:1|refused_other:2|refused_psubscribe:1|'"
+	if got := strings.ReplaceAll(c.do("INFO refused"), "\r\n", "|"); got != want {
+		t.Errorf("got %s", got)
 	}
 }
