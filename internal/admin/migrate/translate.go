@@ -10,8 +10,16 @@ import (
 // translate returns the ops that repeat a command in a cluster at some level, or nothing if its keys
 // must be copied again. The name is in lower case.
 func translate(name string, words [][]byte, level shard.Level) []shard.Op {
-	if name == "msetnx" {
-		words = slices.Concat([][]byte{[]byte("mset")}, words[1:])
+	as := func(name string, arguments ...[]byte) []shard.Op {
+		return translate(name, slices.Insert(arguments, 0, []byte(name)), level)
+	}
+	switch {
+	case name == "msetnx":
+		return as("mset", slices.Clone(words[1:])...)
+	case name == "smove" && len(words) == 4:
+		return append(as("srem", words[1], words[3]), as("sadd", words[2], words[3])...)
+	case name == "hsetex" && len(words) > 5 && command.Is(words[2], "keepttl") && command.Is(words[3], "fields"): // Redis 8 sends HINCRBYFLOAT so.
+		return as("hset", slices.Concat(words[1:2], words[5:])...)
 	}
 	call, bad := command.Parse(words)
 	switch {

@@ -24,20 +24,22 @@ func TestWhichCommandsAreRepeated(t *testing.T) {
 		return strings.Join(all, ", ")
 	}
 	for line, want := range map[string]string{
-		"set k v nx get pxat 7": "put 7",
-		"set k v keepttl":       "check, put",
-		"set k v ex 7":          "",
-		"set k v ifeq w":        "",
-		"msetnx a 1 b 2":        "put, put",
-		"unlink a b":            "delete, delete",
-		"decrby k 7":            "check, add -7",
-		"pexpireat k 7 gt":      "check, expire 7",
-		"expire k 7":            "",
-		"append k v":            "check, command",
-		"hset h a 1":            "check, command",
-		"hincrbyfloat h a 1":    "",
-		"smove a b m":           "",
-		"rename a b":            "",
+		"set k v nx get pxat 7":           "put 7",
+		"set k v keepttl":                 "check, put",
+		"set k v ex 7":                    "",
+		"set k v ifeq w":                  "",
+		"msetnx a 1 b 2":                  "put, put",
+		"unlink a b":                      "delete, delete",
+		"decrby k 7":                      "check, add -7",
+		"pexpireat k 7 gt":                "check, expire 7",
+		"expire k 7":                      "",
+		"append k v":                      "check, command",
+		"hset h a 1":                      "check, command",
+		"hincrbyfloat h a 1":              "",
+		"smove a b m":                     "check, command, check, command",
+		"hsetex h KEEPTTL FIELDS 1 a 1.5": "check, command",
+		"hsetex h PXAT 7 FIELDS 1 a 1":    "",
+		"rename a b":                      "",
 	} {
 		if got := describe(line, shard.Level5); got != want {
 			t.Errorf("%s becomes %q, want %q", line, got, want)

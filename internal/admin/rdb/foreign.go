@@ -1,6 +1,6 @@
 package rdb
 
-const expiringHash = "a hash whose fields expire"
+const expiringHash, expiringSet = "a hash whose fields expire", "a set whose members expire"
 
 // skipForeign passes a value that Cascade cannot hold, and says what it is. It returns nothing for an unknown encoding.
 func (r *reader) skipForeign(e encoding) string {
@@ -30,6 +30,14 @@ func (r *reader) skipForeign(e encoding) string {
 		r.skip(timeBytes)
 		r.repeat(func() { r.skipLengths(1); r.skipStrings(2) })
 		return expiringHash
+	case redis && e == redisExpiringListpackSet:
+		r.skip(timeBytes)
+		r.skipStrings(1)
+		return expiringSet
+	case redis && e == redisExpiringSet:
+		r.skip(timeBytes)
+		r.repeat(func() { r.skipLengths(1); r.skipStrings(1) })
+		return expiringSet
 	case redis && e == redisArray:
 		r.skipArray()
 		return "an array"

@@ -47,6 +47,8 @@ const (
 
 // The records that are no keys.
 const (
+	recordNoEviction  = 241 // A mark on the next key.
+	recordTemplate    = 242 // The names of the fields that some hashes share.
 	recordKeyData     = 243 // A module's, on the next key. Valkey gives the number to slots that are arriving.
 	recordSlotSizes   = 244
 	recordFunctions   = 245
@@ -123,12 +125,17 @@ func scan(snapshot *io.SectionReader, visit Visitor) (Summary, error) {
 			case name == "repl-stream-db":
 				number, _ := strconv.ParseUint(text, 10, 32) // If it is none, the stream selects one.
 				sum.StreamDatabase = Database(number)
+			case name == "redis-ver" || name == "valkey-ver":
+				r.server = text
 			case name == "ctime":
 				seconds, _ := strconv.ParseUint(text, 10, 32) // It only goes into a hint.
 				sum.SavedAt = shard.WallTime(seconds * 1000)
 			case name == "keydb-subexpire-key":
 				sum.expiringMembers[sum.Keys] = true
 			}
+		case recordNoEviction:
+		case recordTemplate:
+			r.readTemplate()
 		case recordIdleTime:
 			r.skipLengths(1)
 		case recordSizes:

@@ -141,3 +141,20 @@ func TestRecordsThatTheServersNumberDifferently(t *testing.T) {
 		t.Errorf("a snapshot with arriving slots gave %v", err)
 	}
 }
+
+// Redis 8.12.2 has saved each of these files.
+func TestANewerRecordHidesNoOtherKey(t *testing.T) {
+	for name, online := range map[string]string{"template": "set u1= u2=", "kept": "set u1= u2=", "expiring": expiringSet} {
+		got, snapshot := map[string]string{}, snapshotOf(t, "redis-8.12-"+name)
+		summary, err := Check(open(snapshot))
+		if err == nil {
+			err = Read(open(snapshot), summary, func(key *Key) error {
+				got[string(key.Name)] = describe(key)
+				return nil
+			})
+		}
+		if err != nil || len(got) != 3 || got["name"] != "Ada" || got["user:1"] != "hash city=London plan=free" || got["online"] != online {
+			t.Errorf("%s: got %q, %v", name, got, err)
+		}
+	}
+}

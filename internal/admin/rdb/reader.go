@@ -21,6 +21,9 @@ type reader struct {
 	left    int64 // So that a damaged length takes no memory.
 	version version
 	err     error
+
+	server    string // Its version, if the snapshot has told it.
+	templates map[uint64][][]byte
 }
 
 func (r *reader) fail(err error) { r.err = cmp.Or(r.err, err) }

@@ -1,6 +1,7 @@
 package rdb
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -45,6 +46,10 @@ const (
 	redisStream4              encoding = 26
 	redisStream5              encoding = 27
 	redisArray                encoding = 28
+	redisTemplateListpackHash encoding = 30
+	redisTemplateHash         encoding = 32
+	redisExpiringListpackSet  encoding = 34
+	redisExpiringSet          encoding = 35
 )
 
 var errUnknown = errors.New("the snapshot is damaged, or of a newer server than this release knows")
@@ -76,9 +81,11 @@ func (r *reader) visit(e encoding, key *Key, visit Visitor) error {
 		key.Value = r.string()
 	case e == redisExpiringListpackHash && r.version < firstOfValkey:
 		r.packedHashWithDeadlines(key)
+	case (e == redisTemplateListpackHash || e == redisTemplateHash) && r.version < firstOfValkey:
+		r.hashOfTemplate(e, key)
 	default:
 		if key.Foreign = r.skipForeign(e); key.Foreign == "" {
-			return fmt.Errorf("%w: it has a record of type %d, at the key %.100q", errUnknown, e, key.Name)
+			return fmt.Errorf("%w: it has a record of type %d, at the key %.100q, and its server had the version %.20q", errUnknown, e, key.Name, r.server)
 		}
 	}
 	if r.err != nil {
@@ -105,6 +112,39 @@ func (r *reader) packedHashWithDeadlines(key *Key) {
 			return
 		}
 		members = append(members, command.Member{Name: field[0], Value: field[1]})
+	}
+	key.Type, key.Members = shard.TypeHash, slices.Values(members)
+}
+
+func (r *reader) readTemplate() {
+	id := r.length()
+	if r.templates == nil {
+		r.templates = map[uint64][][]byte{}
+	}
+	r.templates[id] = nil
+	r.repeat(func() { r.templates[id] = append(r.templates[id], r.string()) })
+}
+
+// hashOfTemplate reads one that has the number of a template, and then only its values.
+func (r *reader) hashOfTemplate(e encoding, key *Key) {
+	var names, values [][]byte
+	if e == redisTemplateHash {
+		names = r.templates[r.length()]
+		for range names {
+			values = append(values, r.string())
+		}
+	} else if words := r.unpack(listpack); len(words) > 0 {
+		if id, err := strconv.ParseUint(string(words[0]), 10, 64); err == nil {
+			names, values = r.templates[id], words[1:]
+		}
+	}
+	if len(names) == 0 || len(names) != len(values) {
+		r.fail(ErrDamaged)
+		return
+	}
+	members := make([]command.Member, len(names))
+	for i := range members {
+		members[i] = command.Member{Name: bytes.Clone(names[i]), Value: values[i]}
 	}
 	key.Type, key.Members = shard.TypeHash, slices.Values(members)
 }

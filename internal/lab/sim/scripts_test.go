@@ -85,6 +85,21 @@ func TestW7ALongScriptFailsAWriteThatItSharesWithOthersAtOnce(t *testing.T) {
 	}
 }
 
+func TestW5ALateScriptDoesNotChangeAnUndeclaredKeyThatWasWrittenSince(t *testing.T) {
+	s := beginColdStory(t)
+	s.reads.misses = 0
+	sent := s.named("primary")[0].process.now()
+	s.advance(time.Second)
+	s.write(shard.OpPut, "{t}written")
+	for key, refused := range map[string]bool{"{t}written": true, "{t}other": false} {
+		late := s.newWrite(0, countingOp(shortScript, "{t}own"+key, key))
+		late.Postmark = shard.Postmark{Sent: sent, Yields: sent.Add(time.Second / 2)}
+		if s.start(late); (late.result.Refusal != nil) != refused {
+			t.Errorf("a script on %s was answered %+v", key, late.result)
+		}
+	}
+}
+
 // Each entry is compared with what the model makes of the one before it, so a script that has read a stale row fails the run.
 func TestW7ScriptsAmongOtherWritesOfTheirUndeclaredKeys(t *testing.T) {
 	for seed := range uint64(12) {

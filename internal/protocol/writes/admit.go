@@ -56,7 +56,7 @@ func (t *Term) admit(w *shard.Write) *wire.Refusal {
 	case t.leader.Paces(w):
 		return wire.Refuse(wire.Overloaded, "a secondary of shard %d, or most of its followers, are behind", t.copy.ID)
 	case !t.node.postmarks.Admit(w, t.host.Now, t.beganAt):
-		return wire.Refuse(wire.Conflict, "the write was held up, and a later one of the same key may have gone ahead")
+		return errOvertaken()
 	}
 	return nil
 }
@@ -82,6 +82,10 @@ func (t *Term) refusal(w *shard.Write) *wire.Refusal {
 		return wire.Refuse(wire.Overloaded, "the primary of shard %d has little memory left for request ids", id)
 	}
 	return t.refuseInTie(w)
+}
+
+func errOvertaken() *wire.Refusal {
+	return wire.Refuse(wire.Conflict, "the write was held up, and a later one of the same key may have gone ahead")
 }
 
 func (t *Term) errTooMany() *wire.Refusal {

@@ -9,6 +9,7 @@ import (
 
 // ReachAll implements command.Guard.
 func (e *evaluation) ReachAll(database shard.Database) {
+	e.reached = append(e.reached, database.Flush())
 	if e.obstacle == none && !e.reach.hasAll(database) {
 		e.wanted = database.Prefix()
 		e.stop(unreservedKey)

@@ -52,9 +52,10 @@ type evaluation struct {
 	outcome  shard.Outcome
 	spent    int // The visits of its commands.
 	obstacle obstacle
-	needs    TimeCheck // With uncheckedTime.
-	err      error     // With failedDisk.
-	wanted   []byte    // With unreservedKey.
+	needs    TimeCheck  // With uncheckedTime.
+	err      error      // With failedDisk.
+	reached  []shard.Op // Stand for what its scripts have used beyond the keys that they name.
+	wanted   []byte     // With unreservedKey.
 }
 
 // inputs are all that an evaluation sees of its node.
@@ -94,7 +95,7 @@ func (t *Term) prepare(e *evaluation, checked TimeCheck, visits int) {
 	if tie := &t.host.Clocks.Tie; tie.Tied() {
 		e.disputedUntil = tie.DisputedUntil(t.host.Now, t.host.Wall)
 	}
-	e.obstacle, e.spent = none, 0
+	e.obstacle, e.spent, e.reached = none, 0, nil
 	e.scratch.Scripting = command.Scripting{Interpreter: t.host.Scripts, Guard: e, Shards: t.host.Layout.Shards()}
 	e.scratch.Visits = visits
 	e.scratch.Sparing = t.node.receipts.tight() // One large reply would then hold up all writes for seconds.

@@ -46,6 +46,7 @@ func (r *reach) has(key []byte) bool {
 
 // Reach implements command.Guard.
 func (e *evaluation) Reach(key []byte) {
+	e.reached = append(e.reached, shard.Op{Kind: shard.OpPut, Key: key})
 	if e.obstacle == none && !e.reach.has(key) {
 		e.wanted = key
 		e.stop(unreservedKey)
@@ -91,6 +92,14 @@ func (t *Term) claim(r *request, key []byte) {
 			later.dropWork()
 		}
 	}
+}
+
+// isOvertaken is the check of postmarks (W5) for the keys that a request's scripts have used without naming them.
+func (t *Term) isOvertaken(r *request, e *evaluation) bool {
+	if len(e.reached) == 0 {
+		return false
+	}
+	return !t.node.postmarks.Admit(&shard.Write{Postmark: r.write.Postmark, Ops: e.reached}, r.since, t.beganAt)
 }
 
 // meets reports that a request has reserved one of some scopes.

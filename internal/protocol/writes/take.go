@@ -61,6 +61,9 @@ func (t *Term) settle(r *request) (waiter, *wire.Refusal) {
 		}
 		switch e.obstacle {
 		case none:
+			if t.isOvertaken(r, e) {
+				return waiter{}, errOvertaken()
+			}
 			// The deletes of due keys come first, so that no later read or primary finds what this write did not.
 			t.expire(e.scratch.Due)
 			if len(e.scratch.Due) == 0 || e.outcome.Failure == shard.EffectsTooLarge { // Another try would look up as much again.

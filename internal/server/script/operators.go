@@ -22,6 +22,7 @@ const (
 	opBound       = "(bound)"
 	opModulo      = "(modulo)"
 	opPower       = "(power)"
+	opRun         = "(run)" // It is redis.call as a statement.
 )
 
 var operators = natives{
@@ -36,6 +37,7 @@ var operators = natives{
 	opLength:      measure,
 	opWeigh:       weigh,
 	opValues:      passValues,
+	opRun:         runOrThrow,
 	opBound:       loopBound,
 	opModulo:      arithmetic("__mod", modulo),
 	opPower:       arithmetic("__pow", frame.power),

@@ -14,7 +14,7 @@ import (
 
 var redisLibrary = natives{
 	"call":               callOrThrow,
-	"pcall":              func(f frame) int { return f.result(f.callCommand()) },
+	"pcall":              func(f frame) int { return f.result(f.callCommand(true)) },
 	"error_reply":        errorReply,
 	"status_reply":       statusReply,
 	"sha1hex":            hashText,
@@ -44,18 +44,25 @@ func DigestOf(source []byte) (d Digest) {
 	return d
 }
 
-func callOrThrow(f frame) int {
-	reply := f.callCommand()
+func callOrThrow(f frame) int { return f.result(f.throwIfError(f.callCommand(true))) }
+
+// runOrThrow spares the conversion of a reply that nobody uses. That of OK takes longer than most commands.
+func runOrThrow(f frame) int {
+	f.throwIfError(f.callCommand(false))
+	return 0
+}
+
+func (f frame) throwIfError(reply lua.LValue) lua.LValue {
 	if table, is := reply.(*lua.LTable); is && table.RawGetString("err") != lua.LNil {
 		f.Error(reply, 0)
 	}
-	return f.result(reply)
+	return reply
 }
 
 func (f frame) errorTable(text string) lua.LValue { return f.tableWith("err", lua.LString(text)) }
 
-// callCommand runs the command in the frame's arguments, and returns its reply.
-func (f frame) callCommand() lua.LValue {
+// callCommand runs the command in the frame's arguments, and returns its error, or its reply if that is wanted.
+func (f frame) callCommand(wanted bool) lua.LValue {
 	if f.GetTop() == 0 {
 		return f.errorTable("ERR Please specify at least one argument for this call")
 	}
@@ -71,6 +78,9 @@ func (f frame) callCommand() lua.LValue {
 		f.stop()
 	}
 	f.allocate(len(reply))
+	if !wanted && reply[0] != '-' {
+		return lua.LNil
+	}
 	value, _ := f.readReply(string(stringOf(reply)))
 	return value
 }

@@ -108,7 +108,12 @@ func (r *rewriter) statement(block []ast.Stmt, statement ast.Stmt) []ast.Stmt {
 		r.expressions(s.Exprs)
 		r.locals = append(r.locals, s.Names...)
 	case *ast.FuncCallStmt:
+		call, _ := s.Expr.(*ast.FuncCallExpr)
+		onlyRuns := call != nil && r.isRedisCall(call.Func)
 		s.Expr = r.expression(s.Expr)
+		if onlyRuns {
+			call.Func = at(call, &ast.IdentExpr{Value: opRun})
+		}
 	case *ast.DoBlockStmt:
 		s.Stmts = r.block(nil, s.Stmts, nil)
 	case *ast.WhileStmt:
@@ -134,6 +139,17 @@ func (r *rewriter) statement(block []ast.Stmt, statement ast.Stmt) []ast.Stmt {
 		r.refuse(s, "Lua 5.1 has no goto and no labels")
 	}
 	return append(block, statement)
+}
+
+// isRedisCall reports that an expression is redis.call, which no script can change.
+func (r *rewriter) isRedisCall(e ast.Expr) bool {
+	field, is := e.(*ast.AttrGetExpr)
+	if !is {
+		return false
+	}
+	table, isName := field.Object.(*ast.IdentExpr)
+	key, isText := field.Key.(*ast.StringExpr)
+	return isName && isText && table.Value == "redis" && key.Value == "call" && !slices.Contains(r.locals, "redis")
 }
 
 func loneFunction(s *ast.LocalAssignStmt) *ast.FunctionExpr {
