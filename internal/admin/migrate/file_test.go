@@ -107,6 +107,13 @@ func TestImportOfAFile(t *testing.T) {
 		t.Errorf("a hash expires at %v", got)
 	}
 
+	cluster.startImport(t, "--from", sample, "--database", "3", "--into", "9").expect(1, "imported and checked 1 keys")
+	ninth := redis.NewClient(&redis.Options{Addr: cluster.Nodes[0].RESP, DB: 9})
+	defer ninth.Close()
+	if got := ninth.Keys(ctx, "*").Val(); !slices.Equal(got, []string{"elsewhere"}) || cluster.redis.Exists(ctx, "elsewhere").Val() != 0 {
+		t.Errorf("database 9 has %q, or database 0 has its key", got)
+	}
+
 	old := filepath.Join(t.TempDir(), "old.rdb") // Its one key expired a second after it was saved.
 	must(t, os.WriteFile(old, []byte("REDIS0004\xfa\x05ctime\x011\xfd\x02\x00\x00\x00\x00\x01k\x01v\xff"), 0o600))
 	cluster.startImport(t, "--from", old).expect(0, "1 keys have expired", "its server's clock was slow")

@@ -53,7 +53,7 @@ type erasure struct{ filler, store, removal string }
 
 func erasureCases() []erasure {
 	cases := []erasure{{"", "PUBLISH $ @", "PING"}, {"", "SPUBLISH $ @", "PING"}, {"", "CS.SET {@} @ EX 9999", "CS.DELTAG @"},
-		{"", "SELECT 7; SET $ @; SELECT 0", "SELECT 7; FLUSHDB; SELECT 0"}, {"", "SELECT 8; HSET $ @ @; SELECT 0", "SELECT 8; DEL $; SELECT 0"},
+		{"", "SELECT 7; SET $ @; SELECT 0", "SELECT 7; FLUSHDB SYNC; SELECT 0"}, {"", "SELECT 8; HSET $ @ @; SELECT 0", "SELECT 8; DEL $; SELECT 0"},
 	}
 	for _, removal := range anyKeysRemovals {
 		cases = append(cases, erasure{"", "SETEX $ 9999 @", removal}, erasure{"HSET $ m? x", "HSET $ @ @", removal})
