@@ -16,8 +16,8 @@ import (
 )
 
 // Format is that of the backups which this program writes. Each earlier one only lacks something, so all are read
-// alike: format 4 has no databases, 3 names no files, 2 has no collections either, and 1 no homes.
-const Format = 5
+// alike: format 3 names no files, 2 has no collections either, and 1 no homes.
+const Format = 4
 
 // Manifest describes a backup, or an export that has not finished.
 type Manifest struct {

@@ -148,7 +148,7 @@ var (
 // MayCall says whether the script has the right to a command.
 func (s *Script) MayCall(name []byte) (allowed, known bool) {
 	c := s.named(name)
-	return c != nil && !(s.ReadOnly && c.Has(Writes)), c != nil
+	return c != nil && (!s.ReadOnly || c.Has(Reads)), c != nil
 }
 
 func (*Script) named(name []byte) *Command {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
@@ -59,8 +60,7 @@ func (r *reads) query(ctx context.Context, req *wire.Request, out *wire.Response
 	rows, position, err := r.node.state.Read(req.Shard, req.Keys, out.Rows[:0], arena, &q.view, func() { q.run(req, budget) })
 	hideHeads(rows)
 	asked := min(len(rows), len(req.Keys))
-	rows, out.Reached = rows[:asked], append(rows[asked:], q.expiring...)
-	q.expiring = nil
+	rows, out.Reached, q.expiring = rows[:asked], slices.Concat(rows[asked:], q.expiring), nil
 	switch {
 	case errors.Is(err, state.ErrUnsteady):
 		out.Refusal = *wire.Refuse(wire.Overloaded, "%v; declare a script's keys, or use SCAN", err)

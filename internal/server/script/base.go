@@ -19,9 +19,9 @@ var baseLibrary = natives{
 	"select":         selectValues,
 	"unpack":         unpack,
 	"next":           nextField,
-	"pairs":          func(f frame) int { return f.results(f.globals.RawGetString("next"), f.table(1), lua.LNil) },
-	"ipairs":         func(f frame) int { return f.results(f.nextItem, f.table(1), lua.LNumber(0)) },
-	"rawget":         func(f frame) int { return f.result(f.get(f.table(1), f.value(2))) },
+	"pairs":          func(f frame) int { return f.results(f.globals.RawGetString("next"), f.table(), lua.LNil) },
+	"ipairs":         func(f frame) int { return f.results(f.nextItem, f.table(), lua.LNumber(0)) },
+	"rawget":         func(f frame) int { return f.result(f.get(f.table(), f.value(2))) },
 	"rawset":         rawSet,
 	"rawequal":       rawEqual,
 	"getmetatable":   func(f frame) int { return f.result(f.GetMetatable(f.value(1))) },
@@ -170,7 +170,7 @@ func selectValues(f frame) int {
 }
 
 func unpack(f frame) int {
-	table := f.table(1)
+	table := f.table()
 	first, last := f.integerOr(2, 1), f.integerOr(3, f.length(table))
 	f.expectResults(last-first+1, "too many results to unpack")
 	for i := first; i <= last; i++ {
@@ -180,7 +180,7 @@ func unpack(f frame) int {
 }
 
 func nextField(f frame) int {
-	key, value := f.next(f.table(1), f.Get(2))
+	key, value := f.next(f.table(), f.Get(2))
 	if key == lua.LNil {
 		return f.result(key)
 	}
@@ -191,14 +191,14 @@ func nextField(f frame) int {
 func nextItem(f frame) int {
 	f.work(3)
 	place := f.integer(2) + 1
-	if value := f.item(f.table(1), place); value != lua.LNil {
+	if value := f.item(f.table(), place); value != lua.LNil {
 		return f.results(numberOf(float64(place)), value)
 	}
 	return 0
 }
 
 func rawSet(f frame) int {
-	f.set(f.table(1), f.value(2), f.value(3))
+	f.set(f.table(), f.value(2), f.value(3))
 	return f.result(f.Get(1))
 }
 
@@ -208,7 +208,7 @@ func rawEqual(f frame) int {
 }
 
 func setMetatable(f frame) int {
-	table, metatable := f.table(1), f.Get(2)
+	table, metatable := f.table(), f.Get(2)
 	switch {
 	case f.GetTop() < 2 || metatable != lua.LNil && metatable.Type() != lua.LTTable:
 		f.badArgument(2, "nil or table expected")

@@ -28,8 +28,8 @@ func (f frame) throwText(text string, level int) {
 	f.Error(lua.LString(text), 0)
 }
 
-func (f frame) badArgument(n int, problem string) int {
-	return f.fail("bad argument #%d to '%s' (%s)", n, f.name, problem)
+func (f frame) badArgument(n int, problem string) {
+	f.fail("bad argument #%d to '%s' (%s)", n, f.name, problem)
 }
 
 func (f frame) wrongType(n int, wanted string) {
@@ -78,10 +78,11 @@ func (f frame) integerOr(n, otherwise int) int {
 	return otherwise
 }
 
-func (f frame) table(n int) *lua.LTable {
-	table, is := f.Get(n).(*lua.LTable)
+// table returns the first argument.
+func (f frame) table() *lua.LTable {
+	table, is := f.Get(1).(*lua.LTable)
 	if !is {
-		f.wrongType(n, "table")
+		f.wrongType(1, "table")
 	}
 	return table
 }

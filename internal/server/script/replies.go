@@ -49,8 +49,10 @@ func (f frame) readElements(kind byte, count int, rest string) (lua.LValue, stri
 	}
 	table, name := f.newTable(0), "set"
 	for range count {
-		var key, value lua.LValue = nil, lua.LTrue
-		if key, rest = f.readReply(rest); kind == '%' {
+		var key lua.LValue
+		key, rest = f.readReply(rest)
+		value := lua.LValue(lua.LTrue)
+		if kind == '%' {
 			value, rest = f.readReply(rest)
 		}
 		f.set(table, key, value)

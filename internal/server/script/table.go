@@ -210,7 +210,7 @@ func deferKey(f frame) int {
 // adoptTable charges for what a constructor has made, and stores its deferred keys.
 func adoptTable(f frame) int {
 	const roomFor32 = 1500
-	table := f.table(1)
+	table := f.table()
 	t := insidesOf(table)
 	size := tableBytes + cap(t.array)*slotBytes + len(t.keys)*fieldBytes
 	if t.keys != nil {

@@ -7,14 +7,14 @@ import (
 )
 
 var tableLibrary = natives{
-	"getn":   func(f frame) int { return f.resultCount(f.length(f.table(1))) },
+	"getn":   func(f frame) int { return f.resultCount(f.length(f.table())) },
 	"maxn":   largestKey,
 	"insert": insertItem,
 	"remove": removeItem,
 	"concat": joinItems,
 	"sort":   sortItems,
 	"foreach": func(f frame) int {
-		for key, value := range f.fields(f.table(1)) {
+		for key, value := range f.fields(f.table()) {
 			if result := f.invoke(f.Get(2), key, value); result != lua.LNil {
 				return f.result(result)
 			}
@@ -22,7 +22,7 @@ var tableLibrary = natives{
 		return 0
 	},
 	"foreachi": func(f frame) int {
-		table := f.table(1)
+		table := f.table()
 		for i := range f.length(table) {
 			if result := f.invoke(f.Get(2), lua.LNumber(i+1), f.item(table, i+1)); result != lua.LNil {
 				return f.result(result)
@@ -34,7 +34,7 @@ var tableLibrary = natives{
 
 func largestKey(f frame) int {
 	largest := lua.LNumber(0)
-	for key := range f.fields(f.table(1)) {
+	for key := range f.fields(f.table()) {
 		if n, is := key.(lua.LNumber); is {
 			largest = max(largest, n)
 		}
@@ -46,7 +46,7 @@ func largestKey(f frame) int {
 const movedItemsPerStep = 16
 
 func insertItem(f frame) int {
-	table := f.table(1)
+	table := f.table()
 	end := f.length(table) + 1
 	place := end
 	switch f.GetTop() {
@@ -67,7 +67,7 @@ func insertItem(f frame) int {
 }
 
 func removeItem(f frame) int {
-	table := f.table(1)
+	table := f.table()
 	end := f.length(table)
 	place := f.integerOr(2, end)
 	if place < 1 || place > end {
@@ -81,7 +81,7 @@ func removeItem(f frame) int {
 }
 
 func joinItems(f frame) int {
-	table, separator := f.table(1), ""
+	table, separator := f.table(), ""
 	if f.has(2) {
 		separator = f.text(2)
 	}
@@ -108,7 +108,7 @@ type sorter struct {
 }
 
 func sortItems(f frame) int {
-	s := sorter{f, f.table(1), f.Get(2)}
+	s := sorter{f, f.table(), f.Get(2)}
 	if f.has(2) && s.order.Type() != lua.LTFunction {
 		f.wrongType(2, "function")
 	}
