@@ -20,7 +20,9 @@ type dozer struct {
 	woken       chan struct{}
 }
 
-var dozers struct {
+var dozers dozing
+
+type dozing struct {
 	from atomic.Int64 // The earliest of all.
 
 	mu      sync.Mutex
@@ -36,57 +38,73 @@ func Doze(ctx context.Context, least, most time.Duration) error {
 	}
 	now := Now()
 	d := &dozer{now.Add(least), now.Add(most), make(chan struct{})}
-	changeDozers(now, func(all []*dozer) []*dozer { return append(all, d) })
+	dozers.add(d, now)
 	select {
 	case <-d.woken:
 		return nil
 	case <-ctx.Done():
-		changeDozers(Now(), func(all []*dozer) []*dozer {
-			return slices.DeleteFunc(all, func(other *dozer) bool { return other == d })
-		})
+		dozers.wake(func(other *dozer) bool { return other == d })
 		return ctx.Err()
 	}
 }
 
 // Stir says that the process is awake anyway. Mostly it only loads one number.
+// It leaves the alarm as it is, since a chore that it wakes soon dozes again.
 func Stir(now shard.Instant) {
 	if from := shard.Instant(dozers.from.Load()); from != 0 && now >= from && !system.virtual() {
-		wakeDozers(now)
+		dozers.wake(func(d *dozer) bool { return now >= d.from })
 	}
 }
 
-func wakeDozers(now shard.Instant) {
-	changeDozers(now, func(all []*dozer) []*dozer {
-		return slices.DeleteFunc(all, func(d *dozer) bool {
-			if now >= d.from {
-				close(d.woken)
-			}
-			return now >= d.from
-		})
-	})
-}
-
-// changeDozers also sets the alarm for the first whose time is up.
-func changeDozers(now shard.Instant, change func([]*dozer) []*dozer) {
-	z := &dozers
+func (z *dozing) add(d *dozer, now shard.Instant) {
 	z.mu.Lock()
 	defer z.mu.Unlock()
-	z.all = change(z.all)
-	from, until := shard.Instant(math.MaxInt64), now.Add(time.Hour)
-	for _, d := range z.all {
-		from, until = min(from, d.from), min(until, d.until)
-	}
-	z.from.Store(int64(from))
 	if z.alarm == nil {
 		z.alarm = NewAlarm()
-		go func() {
-			for z.alarm.Wait() {
-				z.mu.Lock()
-				z.alarmAt = 0 // By this clock, which a fault can stop, its time may not have come.
-				z.mu.Unlock()
-				wakeDozers(Now())
-			}
-		}()
+		go z.watch()
+	}
+	z.all = append(z.all, d)
+	z.noteEarliest()
+	z.setAlarm(now)
+}
+
+func (z *dozing) wake(due func(*dozer) bool) {
+	z.mu.Lock()
+	defer z.mu.Unlock()
+	z.all = slices.DeleteFunc(z.all, func(d *dozer) bool {
+		woken := due(d)
+		if woken {
+			close(d.woken)
+		}
+		return woken
+	})
+	z.noteEarliest()
+}
+
+func (z *dozing) watch() {
+	for z.alarm.Wait() {
+		Stir(Now())
+		z.mu.Lock()
+		z.alarmAt = 0 // By this clock, which a fault can stop, its time may not have come.
+		z.setAlarm(Now())
+		z.mu.Unlock()
+	}
+}
+
+// noteEarliest needs mu.
+func (z *dozing) noteEarliest() {
+	from := shard.Instant(math.MaxInt64)
+	for _, d := range z.all {
+		from = min(from, d.from)
+	}
+	z.from.Store(int64(from))
+}
+
+// setAlarm needs mu.
+func (z *dozing) setAlarm(now shard.Instant) {
+	until := now.Add(time.Hour)
+	for _, d := range z.all {
+		until = min(until, d.until)
 	}
 	if until != z.alarmAt {
 		z.alarmAt = until
