@@ -31,7 +31,7 @@ func (c *Core) roundEarly(u *unit) {
 	for _, k := range c.camps {
 		// A secondary may answer no shared round, and still those of single shards.
 		answered := k.led && now.Sub(k.proof.At) < sharedRoundPatience
-		if answered && u.set.SharesRounds(k.sentry.set) && k.sentry.set.SharesRounds(k.sentry.set) {
+		if sentry := k.sentry.set; answered && u.set.SharesRounds(sentry) && (k.early.due || sentry.SharesRounds(sentry)) {
 			k.early.due, k.early.waiting = true, append(k.early.waiting, waitingUnit{u, now})
 			return
 		}
