@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// One read in readSample is measured, and stands for the others.
-	readSample = 64
+	// ReadSample is how many reads each measured one stands for.
+	ReadSample = 64
 	// spread is 2^64 over the golden ratio, which scatters numbers that differ a little.
 	spread = 0x9e3779b97f4a7c15
 	// Every write is counted, and the keys of one in writeSample are looked at.
@@ -47,15 +47,12 @@ func New(shards int) *Meter { return &Meter{shards: make([]load, shards)} }
 // Read notes a Get or Scan that has just been served. Most calls touch no clock
 // and no shared memory.
 func (m *Meter) Read(req *wire.Request, arrival shard.Instant) {
-	if samples := samplesOf(max(1, len(req.Keys)), readSample, lotOf(req, arrival)); samples > 0 {
+	if samples := samplesOf(max(1, len(req.Keys)), ReadSample, lotOf(req, arrival)); samples > 0 {
 		m.sampleRead(req, samples, arrival, clock.Now())
 	}
 }
 
-// Draw returns the place of the one read to measure in a batch of up to 64. It may lie past the batch's end.
-func (m *Meter) Draw() int { return int(rand.Uint32() % readSample) }
-
-// ReadDrawn notes the read of one key that Draw chose, and that has just been served.
+// ReadDrawn notes the read of one key that has just been served, and that its caller has drawn from ReadSample.
 func (m *Meter) ReadDrawn(key shard.Key, arrival shard.Instant) {
 	m.sampleRead(&wire.Request{Verb: wire.Get, Shard: key.Shard, Keys: [][]byte{key.Key}}, 1, arrival, clock.Now())
 }
@@ -83,14 +80,14 @@ func eachSample(keys, samples, oneIn int, look func(i int, weight uint64)) {
 }
 
 func (m *Meter) sampleRead(req *wire.Request, samples int, arrival, now shard.Instant) {
-	reads := uint64(samples * readSample)
+	reads := uint64(samples * ReadSample)
 	m.ReadLatency.add(now.Sub(arrival), reads)
 	m.Waited(now.Sub(arrival), now)
 	m.shards[req.Shard].reads.Add(reads)
 	switch {
 	case !m.watched(now):
 	case req.Verb == wire.Get:
-		eachSample(len(req.Keys), samples, readSample, func(i int, weight uint64) {
+		eachSample(len(req.Keys), samples, ReadSample, func(i int, weight uint64) {
 			m.hot.add(wire.HotKey{Shard: req.Shard, Key: req.Keys[i], Reads: weight})
 		})
 	case req.Verb != wire.List:

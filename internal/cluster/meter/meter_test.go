@@ -55,7 +55,7 @@ func TestSampleFindsRatesAndTheHotKey(t *testing.T) {
 	for i := range rounds {
 		// Strictly periodic, which would fool a sample of every nth read: once in a
 		// single frame, and once without call ids on a coarse clock.
-		hot.Call += readSample
+		hot.Call += ReadSample
 		m.Read(hot, start)
 		m.Read(get(3, fmt.Sprint(i)), start.Add(time.Duration(i)*-time.Microsecond))
 		m.Wrote(3, 1, start)

@@ -2,9 +2,7 @@ package node
 
 import (
 	"slices"
-	"time"
 
-	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/server/readturn"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
@@ -13,50 +11,6 @@ import (
 
 // Most reads are of one small string that is in the row cache. They are served a batch at a time, with no
 // request or response of their own. This path only succeeds: any read that it leaves starts again as all others do.
-
-// ReadCached implements resp.Local.
-func (r *reads) ReadCached(keys []shard.Key, maxAge time.Duration, arrival shard.Instant, hits *state.Hits, maxBytes int) {
-	r.readCached(keys, wire.Untold, maxAge, arrival, hits, maxBytes)
-}
-
-// readCached finds the rows that tryInto would, but the caller must compare their positions with the reads' least ones.
-func (r *reads) readCached(keys []shard.Key, sent wire.Sent, maxAge time.Duration, arrival shard.Instant, hits *state.Hits, maxBytes int) {
-	r.lazyFeed.pull(arrival)
-	bound, anyFresh := freshness.Bound{MaxAge: maxAge, Arrival: arrival, Sent: r.countOf(sent, arrival)}, false
-	for i := range keys {
-		hits.Of[i].Found = r.copyViews[keys[i].Shard].judge(bound, arrival) == freshness.Fresh
-		anyFresh = anyFresh || hits.Of[i].Found
-	}
-	if !anyFresh {
-		return
-	}
-	r.node.state.GetCached(keys, hits, maxBytes)
-	var then readTime
-	for i := range keys {
-		hit, view := &hits.Of[i], &r.copyViews[keys[i].Shard]
-		hit.Found = hit.Found && hit.Type == shard.TypeString && view.date().Anchor != 0 && uint64(hit.Position.Generation()) == view.openIn.Load()
-		if hit.Found && hit.ExpiresAt != 0 {
-			if then.Earliest == 0 {
-				then = r.node.engine.timeOfRead(sent, arrival)
-			}
-			hit.Found = !hit.Due(then.Latest)
-		}
-	}
-}
-
-// ServedCached implements resp.Local.
-func (r *reads) ServedCached(keys []shard.Key, arrival shard.Instant, hits *state.Hits) {
-	var served uint64
-	for i := range keys {
-		if hits.Of[i].Found {
-			served++
-		}
-	}
-	r.served.Add(served)
-	if i := r.meter.Draw(); i < len(keys) && hits.Of[i].Found {
-		r.meter.ReadDrawn(keys[i], arrival)
-	}
-}
 
 // decodeGet moves a frame's first request to the workspace's gets, if it may be read with those.
 func (c *client) decodeGet(frame []byte) (rest []byte, taken bool) {

@@ -37,7 +37,7 @@ type Node interface {
 	Count(sent wire.Sent, arrival shard.Instant) wire.Sent
 	// LatestTime returns the latest that the time of day may have been at a read's arrival (R5).
 	LatestTime(sent wire.Sent, arrival shard.Instant) shard.WallTime
-	// Served counts reads. Measure takes one in Sample of them.
+	// Served counts reads. Measure takes one in meter.ReadSample of them.
 	Served(reads int)
 	Measure(key shard.Key, arrival shard.Instant)
 }
@@ -111,11 +111,6 @@ func (t *Turn) Keep(p *state.Probe) bool {
 // FindAnswer looks up the cached answer to a question about the collection whose head Find has just found. See
 // state.Probe.PeekAnswer. The caller copies its value, and keeps it if the answer is Still and Keep allows the head.
 func (t *Turn) FindAnswer(head, answer *state.Probe) bool { return answer.PeekAnswer(head) }
-
-// Remember is state.Store.Remember.
-func (t *Turn) Remember(head, missed *state.Probe, answer []byte) {
-	t.store.Remember(head, missed, answer)
-}
 
 // AskAhead is state.Store.AskAhead, for probes of which several have missed.
 func (t *Turn) AskAhead(probes []state.Probe) { t.store.AskAhead(probes) }

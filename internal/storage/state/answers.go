@@ -33,21 +33,17 @@ func (v *View) Recall(head *shard.Row, question []byte) []byte {
 
 // Remember caches an answer that rests on nothing but one collection of the view.
 func (v *View) Remember(head *shard.Row, question, answer []byte) {
-	if k, ok := v.answerKey(head.Key, question); ok && v.err == nil {
-		v.store.remember(k, head.Version, answer)
-	}
-}
-
-func (s *Store) remember(k cacheKey, head shard.Position, answer []byte) {
-	if len(k.key)+len(answer) > maxCachedAnswerBytes {
+	k, ok := v.answerKey(head.Key, question)
+	if !ok || v.err != nil || len(k.key)+len(answer) > maxCachedAnswerBytes {
 		return
 	}
-	if !s.cache.mayHave(k) && s.cache.full(k) { // As in admitsPage.
-		s.cache.put(k, nil, nil, 0)
+	cache := v.store.cache
+	if !cache.mayHave(k) && cache.full(k) { // As in admitsPage.
+		cache.put(k, nil, nil, 0)
 		return
 	}
 	var version [binary.MaxVarintLen64]byte
-	s.cache.put(k, binary.AppendUvarint(version[:0], uint64(head)), answer, spareRowBytes+len(answer)/16)
+	cache.put(k, binary.AppendUvarint(version[:0], uint64(head.Version)), answer, spareRowBytes+len(answer)/16)
 }
 
 // PeekAnswer is Peek for the answer to a question about a collection, whose head Peek has just found.
@@ -58,9 +54,4 @@ func (p *Probe) PeekAnswer(head *Probe) bool {
 	p.Version, p.ExpiresAt = shard.Position(r.number()), head.ExpiresAt
 	p.Value = r.rest
 	return !r.failed && p.Version == head.Version
-}
-
-// Remember caches the answer that PeekAnswer has just missed. It must rest on nothing but that version of the head, which must have been Still since.
-func (s *Store) Remember(head, missed *Probe, answer []byte) {
-	s.remember(s.cacheKey(missed.space, missed.Key), head.Version, answer)
 }

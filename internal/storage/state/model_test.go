@@ -192,18 +192,19 @@ func (m *machine) expired(t *rapid.T) {
 
 func (m *machine) checkCached(t *rapid.T, id shard.ID) {
 	v := m.now(id)
-	for some := range slices.Chunk(modelKeys, MaxHits) {
-		var hits Hits
-		var keys []shard.Key
-		for i, key := range some {
-			keys, hits.Of[i].Found = append(keys, shard.Key{Shard: id, Key: key}), i != 1
+	probes := make([]Probe, len(modelKeys))
+	for i, key := range modelKeys {
+		probes[i].Shard, probes[i].Key = id, key
+	}
+	m.store.Warm(probes)
+	for i := range probes {
+		p, want := &probes[i], v.rows[string(modelKeys[i])]
+		if !p.Peek() {
+			continue
 		}
-		m.store.GetCached(keys, &hits, SparingBytes)
-		for i, key := range some {
-			hit, want := hits.Of[i], v.rows[string(key)]
-			if hit.Key, want.Key = key, key; hit.Found && (i == 1 || !sameRows(hit.Row, want) || hit.Position != v.point.Position) {
-				t.Fatalf("the cache gave %.200s at %d, want %.200s", describe(hit.Row), hit.Position, describe(want))
-			}
+		p.Value, want.Key = bytes.Clone(p.Value), p.Key
+		if p.Still() && (!sameRows(p.Row, want) || p.Position != v.point.Position) {
+			t.Fatalf("the cache gave %.200s at %d, want %.200s", describe(p.Row), p.Position, describe(want))
 		}
 	}
 }

@@ -104,8 +104,10 @@ func TestAnAnswerIsFoundOnlyForItsVersion(t *testing.T) {
 		return head, answer, found
 	}
 	write(t, s, 0, put("k", "1"))
-	head, answer, _ := ask()
-	s.Remember(&head, &answer, []byte("reply"))
+	head, _, _ := ask()
+	var view View
+	_, _, err := s.Read(0, [][]byte{head.Key}, nil, new(Arena), &view, func() { view.Remember(&head.Row, []byte("question"), []byte("reply")) })
+	check(t, err)
 	if _, answer, found := ask(); !found || string(answer.Value) != "reply" {
 		t.Errorf("the answer is %q, found: %v", answer.Value, found)
 	}
