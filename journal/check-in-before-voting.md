@@ -48,7 +48,7 @@ The claim is this: **if a history of the store lacks an entry that was once comm
 
 - **A member of `6e8a7280`** has no such path either, and counts as a promise that it does not keep. Waiting for it would stop the first member of every upgrade. So the claim holds once all members run this release, and until then the store is as safe as it was. Nothing new is stored, so the rule needs no feature level, and a member can go back.
 - **Every member of P is two or more changes of membership behind.** Members that were restored together are enough, since they wait for no other answer. Two changes after the check-in would do the same, if R took part in both without recording its restart. That was [a bug](bugs/old-members-promise-only-each-other.md), which [debts](debts-travel-with-raft.md) close from feature level 5.
-- **A swap that passed its roll call before the check-in** can commit ahead of the restart. It may have waited in a paused member, or for any time in a dead leader's log. The roll call has always had this gap, which is [an open bug](bugs/logged-swap-outlives-its-rival.md).
+- **A swap that passed its roll call before the check-in** can commit ahead of the restart. It may have waited in a paused member, or for any time in a dead leader's log. The roll call has always had [this gap](bugs/logged-swap-outlives-its-rival.md), which [tentative configs](tentative-configs.md) close from feature level 5.
 - A member that is resumed with its memory does not start at all. That is [a limit](bugs/store-goes-back-unnoticed.md).
 - A store of one member, and an etcd of your own, record every restart as before.
 

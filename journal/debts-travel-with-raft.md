@@ -39,7 +39,7 @@ The member looks in the history to which it will add the swap. A payment in anot
 ## What it does not cover
 
 - A history in which the store does not yet need feature level 5. The keys are a new stored form, so only the promises hold there. A member of `6e8a7280` has no such path, and counts as one that was told.
-- [A swap that passed its roll call earlier](bugs/logged-swap-outlives-its-rival.md), and [a member that is resumed with its memory](bugs/store-goes-back-unnoticed.md).
+- A swap that passed its roll call earlier, which [tentative configs](tentative-configs.md) cover, and [a member that is resumed with its memory](bugs/store-goes-back-unnoticed.md).
 
 ## Options
 
@@ -64,5 +64,8 @@ Only the last was built. The others failed on paper.
 - Raft used to work between two members of which only one could call the other. It now needs both directions.
 - The store keeps an empty key of 43 bytes for each start without a commit.
 - The debts of a rolling upgrade are paid when the level rises, so the nodes vouch once more then.
+
+**A second reading** found no hole beside the logged swap. It followed a call that is made ahead of need, a stream whose reader restarts, and a snapshot from another history, which is why a member may not remember that it has paid.
+A member keeps every debt while it runs, and a call holds about 36,000. So that many starts without a commit, beside one member that never restarts, would stop Raft until that one does.
 
 **Tests.** `debts_test.go` plays the loss, a debt that reaches a follower through the leader on open streams, a posted message, and the level. No test plays the payment in another history of step 3, or the second case of step 4.

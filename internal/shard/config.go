@@ -61,3 +61,12 @@ func Nodes(members []Member) []NodeID {
 	}
 	return nodes
 }
+
+// IDsOf returns the configs' shards, in order.
+func IDsOf(configs []Config) []ID {
+	ids := make([]ID, len(configs))
+	for i, config := range configs {
+		ids[i] = config.Shard
+	}
+	return ids
+}

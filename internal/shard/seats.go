@@ -48,6 +48,19 @@ func (s Seats) With(config Config) Seats {
 	return s
 }
 
+// MembersAt returns those of the last config that was seen, in order, if that had this epoch.
+func (s Seats) MembersAt(epoch Epoch) (members []Member) {
+	if len(s.Last) == 0 || s.Last[0].Epoch != epoch {
+		return nil
+	}
+	for _, seat := range s.Last {
+		if seat.Epoch == epoch {
+			members = append(members, seat.Member)
+		}
+	}
+	return members
+}
+
 // Equal reports whether both say the same.
 func (s Seats) Equal(other Seats) bool {
 	return s.Proven == other.Proven && s.ProvenBy == other.ProvenBy && s.Refilled == other.Refilled && slices.Equal(s.Last, other.Last)

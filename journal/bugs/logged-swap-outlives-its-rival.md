@@ -1,6 +1,6 @@
 # A swap that only a dead leader had logged can replace the one that won
 
-Status: open.
+Status: fixed.
 
 **Found by** the second reading of [the check-in's argument](../check-in-before-voting.md), and shown with three real members in one process. `6e8a7280` has it too, by reading.
 
@@ -13,7 +13,7 @@ The swap need not be uncommitted. It is enough that no node has heard of it. The
 **Cause.** A roll call guards a swap only until it is proposed, and Raft may commit it at any later time. A member that is paused between its roll call and its proposal, and a proposal that the network holds, are the same case.
 More generally, vouches guard only new swaps. A node believes a config that it reads from a restarted store, although nothing shows that this config, and not a rival, took effect.
 
-**Options.** None is built.
+**Options.** The last was built.
 
 | Option | Result, by reading |
 |---|---|
@@ -23,16 +23,8 @@ More generally, vouches guard only new swaps. A node believes a config that it r
 | Let the proposer wait for vouches if a restart came before it heard of its win | The other members of its config read that from the store, and can take over from it. |
 | Commit each swap in two steps: reserve the epoch for a config, and publish it after a new roll call | It closes the case of one restore only, since a published swap can go unheard too. It adds one call like the swap to every failover. That call took 207 and 259 ms in two failovers on separate machines, with members in five regions. Rivals must finish a reserved swap, an operator's override cannot, and a member that was away must count a reservation as the end of its config. |
 | Hold the store at a check-in if its members' logs differ by a swap, until all have answered | A member that is destroyed at that moment then needs an operator. It misses a proposal in a paused member, and the two restores. |
-| Treat a config as forgotten after a restart, until a node shows that it had taken effect | It should close both cases, and costs a failover no wait. See below. |
+| Treat a config as forgotten after a restart, until a node shows that it had taken effect | It should close both cases, and costs a failover no wait. |
 
-**The most promising rule.** A swap keeps the config that it replaced, with its witnesses. A node that has adopted the new config, and has that on disk, marks it in the store later. After a restart, the store answers with the replaced config in place of an unmarked one.
-[S10](../../docs/recovery.md#s10-witness) already makes a forgotten swap safe. A node that has seen the unmarked config marks it, where it would now accuse the store, so a loss of power needs no rebuild.
-Three things are missing.
-
-- A node's disk has only the epoch that it has seen. After a reboot it cannot tell the unmarked config from its rival, so it must also save a digest of the config.
-- A read of an unmarked config needs a swap's roll call, since the config can be read between its commit and the restart's. The same holds for the answer to a swap that commits after its roll call has run out.
-- The simulator's store must model the mark, so that its random faults can check the rule.
-
-**What to do.** Start a restored control member with an empty folder, or start every other member first.
+**Fix.** From feature level 5, [a config is tentative](../tentative-configs.md) until it has taken effect, and a restarted store hides a tentative one.
 
 **Test.** `TestASwapThatWasOnlyLoggedCannotReplaceOneThatWasStored`. It hands the swap to the leader's etcd directly, as a member does after the roll call. `TestASwapThatNobodyHeardOfDoesNotTakeEffectAfterItsRival` shows both cases in the simulator.

@@ -218,7 +218,7 @@ func (r *rescuer) readConfigs(ctx context.Context) ([]shard.Config, error) {
 			ids = append(ids, shard.ID(id))
 		}
 	}
-	return insist(ctx, func(ctx context.Context) ([]shard.Config, error) { return r.store.ReadConfigs(ctx, ids) })
+	return insist(ctx, func(ctx context.Context) ([]shard.Config, error) { return r.store.LastConfigs(ctx, ids) })
 }
 
 func (r *rescuer) assess(ctx context.Context) (proposals []Proposal, hopeless, err error) {

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 )
 
 // These tests show what a check-in does not cover. checkin_test.go has their helpers.
@@ -16,7 +14,13 @@ import (
 func (s *trio) logSwap(leader int, swap Swap) {
 	key := []byte(configKey(swap.From.Shard))
 	from := &etcdserverpb.Compare{Key: key, Target: etcdserverpb.Compare_VALUE, TargetUnion: &etcdserverpb.Compare_Value{Value: []byte(encodeConfig(swap.From))}}
-	put := &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: key, Value: []byte(encodeConfig(swap.Next))}}
+	last, err := s.servers[leader].Load().Range(s.t.Context(), &etcdserverpb.RangeRequest{Key: []byte(restartKey), Serializable: true})
+	must(s.t, err)
+	var since datedRestart
+	for _, kv := range last.Kvs {
+		since.revision = kv.ModRevision
+	}
+	put := &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: key, Value: []byte(swapPut(swap, since, nil).value())}}
 	ctx, cancel := context.WithTimeout(s.t.Context(), callTimeout)
 	defer cancel()
 	request := &etcdserverpb.TxnRequest{Compare: []*etcdserverpb.Compare{from}, Success: []*etcdserverpb.RequestOp{{Request: put}}}
@@ -29,7 +33,6 @@ func (s *trio) logSwap(leader int, swap Swap) {
 // The old leader returns with that one. Its log is the longer, so its swap commits ahead of every restart.
 func TestASwapThatWasOnlyLoggedCannotReplaceOneThatWasStored(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Sometimes(t, "logged-swap-outlives-its-rival", "given out twice") // An election may come before the swap is logged.
 	s := newTrio(t)
 	c := s.dial(0)
 	join(t, c, 0, 3)
@@ -51,7 +54,7 @@ func TestASwapThatWasOnlyLoggedCannotReplaceOneThatWasStored(t *testing.T) {
 	rollBack()
 	s.start(leader, restored)
 	if stored := readAll(t, s.dialBound(leader), 1)[0]; stored.Rivals(won) {
-		bug.Errorf("epoch %d was given out twice, and no node has been asked to vouch", won.Epoch)
+		t.Errorf("epoch %d was given out twice, and no node has been asked to vouch", won.Epoch)
 	}
 	if !s.lastRestart(leader).InQuestion() {
 		t.Error("no restart is recorded afterwards")

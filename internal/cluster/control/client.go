@@ -73,6 +73,7 @@ type Client struct {
 	cluster       atomic.Pointer[shard.ClusterID]
 	witness       witness
 	missedRestart chan struct{} // Gets a value when a swap shows one that WatchRestarts has not.
+	restartSeen   atomic.Pointer[datedRestart]
 	hearing       hearing
 	refusal       atomic.Pointer[string]
 	levels        atomic.Pointer[shard.Levels]

@@ -16,7 +16,7 @@ import (
 
 const (
 	// maxTxnShards keeps within etcd's default of 128 operations, which nested
-	// transactions share with their parent: a swap needs three beside its
+	// transactions share with their parent: a swap needs four beside its
 	// siblings. So a group's shards usually change in one transaction.
 	maxTxnShards = 120
 	// maxTxnsInFlight bounds the transactions that one call has open.
@@ -29,23 +29,59 @@ func (p *pool) await(ctx context.Context, t txn) (*clientv3.TxnResponse, error) 
 	return p.race(ctx, t, swapTimeout, hedgeDelay)
 }
 
-// ReadConfigs returns the shards' current configs, in order. A shard that has
+// ReadConfigs returns the configs that the store answers with, in order. A shard that has
 // none gets a config with epoch zero.
 func (c *Client) ReadConfigs(ctx context.Context, ids []shard.ID) ([]shard.Config, error) {
+	records, err := c.readRecords(ctx, ids)
+	return mapRecords(records, func(r record) shard.Config { return r.stored().Config }), err
+}
+
+// LastConfigs is ReadConfigs for those who adopt nothing. It gives a hidden config in place of the replaced one.
+func (c *Client) LastConfigs(ctx context.Context, ids []shard.ID) ([]shard.Config, error) {
+	records, err := c.readRecords(ctx, ids)
+	return mapRecords(records, func(r record) shard.Config { return r.config }), err
+}
+
+// ReadStored is ReadConfigs with the hidden configs too.
+func (c *Client) ReadStored(ctx context.Context, ids []shard.ID) ([]shard.Stored, error) {
+	records, err := c.readRecords(ctx, ids)
+	return mapRecords(records, record.stored), err
+}
+
+func mapRecords[T shard.Config | shard.Stored](records []record, part func(record) T) (parts []T) {
+	for _, r := range records {
+		parts = append(parts, part(r))
+	}
+	return parts
+}
+
+// readRecords reads again if it finds a tentative config in an outside etcd, whose restart may not be recorded yet.
+func (c *Client) readRecords(ctx context.Context, ids []shard.ID) ([]record, error) {
+	records, err := c.readRecordsOnce(ctx, ids)
+	if !slices.ContainsFunc(records, func(r record) bool { return r.replaced != nil }) || !c.pool.mayBeOutside() {
+		return records, err
+	}
+	if ctx, err = c.pool.beforeSwap(ctx); err != nil {
+		return nil, err
+	}
+	return c.readRecordsOnce(ctx, ids)
+}
+
+func (c *Client) readRecordsOnce(ctx context.Context, ids []shard.ID) ([]record, error) {
 	values, err := c.readConfigValues(ctx, ids)
 	if err != nil {
 		return nil, err
 	}
-	configs := make([]shard.Config, len(ids))
+	records := make([]record, len(ids))
 	for i, id := range ids {
-		if configs[i], err = configIn(id, values[id]); err != nil {
+		if records[i], err = recordIn(id, values[id].value, values[id].after); err != nil {
 			return nil, err
 		}
 	}
-	return configs, nil
+	return records, nil
 }
 
-func (c *Client) readConfigValues(ctx context.Context, ids []shard.ID) (map[shard.ID][]byte, error) {
+func (c *Client) readConfigValues(ctx context.Context, ids []shard.ID) (map[shard.ID]shardValue, error) {
 	if !c.pool.frugal.Load() && c.pool.strain.Load() == 0 {
 		values, err := c.readShards(ctx, c.pool.await, configPrefix, ids)
 		if errors.Is(err, context.DeadlineExceeded) {
@@ -66,13 +102,10 @@ func (c *Client) readConfigValues(ctx context.Context, ids []shard.ID) (map[shar
 }
 
 // Swap replaces a config with the next one (S1).
-type Swap struct {
-	From, Next shard.Config
-	Witnesses  []shard.NodeID // Of Next.
-}
+type Swap = shard.Swap
 
-// SwapConfigs makes each swap whose shard still has the config that it is from, unless
-// the store has restarted since last (S10). It returns, in order, what the store held
+// SwapConfigs makes each swap that is from the config which the store answers with, unless
+// the store has restarted since last (S10). It returns, in order, what the store answered with
 // afterwards, whether the swap won or lost. After an error, any of the swaps may have
 // landed or may yet land (S6).
 func (c *Client) SwapConfigs(ctx context.Context, last Restart, swaps []Swap) ([]shard.Config, error) {
@@ -83,19 +116,59 @@ func (c *Client) SwapConfigs(ctx context.Context, last Restart, swaps []Swap) ([
 	if err != nil {
 		return nil, err
 	}
+	since := datedRestart{Restart: last} // With the wrong revision, a swap takes the second try.
+	if seen := c.restartSeen.Load(); seen != nil && seen.Restart == last {
+		since = *seen
+	}
 	puts := make([]configPut, len(swaps))
 	for i, swap := range swaps {
-		// The epoch alone would not do: a store that went back may have given it out again.
-		same := clientv3.Compare(clientv3.Value(configKey(swap.Next.Shard)), "=", encodeConfig(swap.From))
-		puts[i] = configPut{swap.Next, swap.Witnesses, []clientv3.Cmp{same, last.latest()}}
+		puts[i] = swapPut(swap, since, append(holds(swap.From, since.revision), since.last()...))
 	}
-	stored, err := c.putConfigs(ctx, puts)
+	records, err := c.putRecords(ctx, puts)
+	if err == nil {
+		err = c.retrySwaps(ctx, last, swaps, records)
+	}
+	if err != nil {
+		return nil, err
+	}
+	stored := mapRecords(records, func(r record) shard.Config { return r.stored().Config })
 	for i, config := range stored {
 		if config.Epoch == swaps[i].From.Epoch {
 			signal(c.missedRestart)
 		}
 	}
-	return stored, err
+	return stored, nil
+}
+
+// retrySwaps repeats those that have lost although the store answers with their configs, as when it hides
+// a later one. It updates the records that they have found.
+func (c *Client) retrySwaps(ctx context.Context, last Restart, swaps []Swap, records []record) error {
+	var puts []configPut
+	var places []int
+	for i, r := range records {
+		stored := r.stored()
+		mayReplace := r.config.Epoch != 0 && (swaps[i].Tentative || !stored.Hides())
+		if mayReplace && r.read.Restart == last && same(stored.Config, swaps[i].From) {
+			puts, places = append(puts, swapPut(swaps[i], r.read, r.unchanged())), append(places, i)
+		}
+	}
+	again, err := c.putRecords(ctx, puts)
+	for i, r := range again {
+		records[places[i]] = r
+	}
+	return err
+}
+
+func swapPut(swap Swap, since datedRestart, when []clientv3.Cmp) configPut {
+	put := configPut{config: swap.Next, witnesses: swap.Witnesses, when: when, since: since}
+	if !swap.Tentative {
+		return put
+	}
+	put.replaced = &replaced{Config: swap.From, Witnesses: swap.FromWitnesses}
+	if from := swap.FromWitnesses; from != nil && len(from.Nodes) > 0 && shard.DigestOf(from.Nodes) == shard.DigestOf(swap.Witnesses) {
+		put.replaced.SameWitnesses, put.replaced.Witnesses = true, nil
+	}
+	return put
 }
 
 // Override is an operator's replacement of a config, which may skip epochs (S9).
@@ -115,7 +188,7 @@ func (c *Client) OverrideConfigs(ctx context.Context, overrides []Override) ([]s
 		if o.Next.Epoch <= o.Stored {
 			return nil, fmt.Errorf("shard %d: epoch %d does not follow %d", o.Next.Shard, o.Next.Epoch, o.Stored)
 		}
-		puts[i] = configPut{o.Next, holdersIn(layout, o.Next.Shard), stampIs(configKey(o.Next.Shard), o.Stored)}
+		puts[i] = configPut{config: o.Next, witnesses: holdersIn(layout, o.Next.Shard), when: stampIs(configKey(o.Next.Shard), o.Stored)}
 	}
 	return c.putConfigs(ctx, puts)
 }
@@ -125,19 +198,33 @@ type configPut struct {
 	config    shard.Config
 	witnesses []shard.NodeID
 	when      []clientv3.Cmp
+	replaced  *replaced // Set if the config is tentative.
+	since     datedRestart
+}
+
+func (p configPut) value() string {
+	if p.replaced == nil {
+		return encodeConfig(p.config)
+	}
+	return encodeTentative(p.config, *p.replaced, p.since)
 }
 
 // firstPuts returns puts that take effect only for shards without a config, and under these conditions.
 func firstPuts(configs []shard.Config, layout *placement.Layout, when ...clientv3.Cmp) []configPut {
 	puts := make([]configPut, len(configs))
 	for i, config := range configs {
-		puts[i] = configPut{config, holdersIn(layout, config.Shard), append([]clientv3.Cmp{missing(configKey(config.Shard))}, when...)}
+		puts[i] = configPut{config: config, witnesses: holdersIn(layout, config.Shard), when: append([]clientv3.Cmp{missing(configKey(config.Shard))}, when...)}
 	}
 	return puts
 }
 
 // putConfigs stores each config under its own condition, and returns what the store then held.
 func (c *Client) putConfigs(ctx context.Context, puts []configPut) ([]shard.Config, error) {
+	records, err := c.putRecords(ctx, puts)
+	return mapRecords(records, func(r record) shard.Config { return r.config }), err
+}
+
+func (c *Client) putRecords(ctx context.Context, puts []configPut) ([]record, error) {
 	ids, ops := make([]shard.ID, len(puts)), make([]clientv3.Op, len(puts))
 	for i, put := range puts {
 		config := put.config
@@ -146,18 +233,22 @@ func (c *Client) putConfigs(ctx context.Context, puts []configPut) ([]shard.Conf
 		}
 		key := configKey(config.Shard)
 		ids[i] = config.Shard
-		ops[i] = clientv3.OpTxn(put.when, []clientv3.Op{clientv3.OpPut(key, encodeConfig(config)), putWitnesses(config, put.witnesses)}, []clientv3.Op{clientv3.OpGet(key)})
+		ops[i] = clientv3.OpTxn(put.when, []clientv3.Op{clientv3.OpPut(key, put.value()), putWitnesses(config, put.witnesses)}, []clientv3.Op{clientv3.OpGet(key)})
 	}
-	configs := make([]shard.Config, len(ids))
+	records := make([]record, len(ids))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxTxnsInFlight)
 	for done := 0; done < len(ids); {
 		from, to := done, done+batchSize(ids[done:])
 		done = to
 		group.Go(func() error {
-			reply, err := c.guard(ctx, c.pool.await, append(ops[from:to:to], clientv3.OpPut(swapsKey, ""))...)
+			reply, err := c.guard(ctx, c.pool.await, append(ops[from:to:to], clientv3.OpGet(restartKey), clientv3.OpPut(swapsKey, ""))...)
+			if err != nil {
+				return err
+			}
+			read := c.noteRestart(entryOf(reply.Responses[to-from]))
 			for i := from; i < to && err == nil; i++ {
-				configs[i], err = puts[i].outcome(reply.Responses[i-from])
+				records[i], err = puts[i].outcome(reply.Responses[i-from], read)
 			}
 			return err
 		})
@@ -165,7 +256,7 @@ func (c *Client) putConfigs(ctx context.Context, puts []configPut) ([]shard.Conf
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return configs, nil
+	return records, nil
 }
 
 // batchSize returns how many of the first ids fit one transaction. etcd refuses
@@ -181,21 +272,13 @@ func batchSize(ids []shard.ID) int {
 	return len(seen)
 }
 
-// outcome returns the config that the store held after the put's transaction.
-func (p configPut) outcome(op *etcdserverpb.ResponseOp) (shard.Config, error) {
+// outcome returns what the store held after the put's transaction.
+func (p configPut) outcome(op *etcdserverpb.ResponseOp, read datedRestart) (record, error) {
 	if op.GetResponseTxn().GetSucceeded() {
 		p.config.Members = slices.Clone(p.config.Members)
-		return p.config, nil
+		return record{config: p.config, read: read}, nil
 	}
-	return configIn(p.config.Shard, valueOf(lastOf(op)))
-}
-
-// configIn decodes a value that may be missing.
-func configIn(id shard.ID, value []byte) (shard.Config, error) {
-	if value == nil {
-		return shard.Config{Shard: id}, nil
-	}
-	return decodeConfig(id, value)
+	return recordIn(p.config.Shard, valueOf(lastOf(op)), read)
 }
 
 // lastOf returns the answer to a transaction's last op, or op itself if it is none.

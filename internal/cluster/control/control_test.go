@@ -161,7 +161,7 @@ func placed(t testing.TB, shards int) (m Member, c *Client, stop func()) {
 func successors(configs []shard.Config, members ...shard.Member) []Swap {
 	next := make([]Swap, len(configs))
 	for i, c := range configs {
-		next[i] = Swap{From: c, Next: c.Next(members)}
+		next[i] = Swap{From: c, Next: c.Next(members), Tentative: true}
 	}
 	return next
 }
@@ -248,7 +248,7 @@ func TestWatchOutlastsCompactionAndRestart(t *testing.T) {
 	await := watch(t, c)
 	cluster := await(3).Cluster
 	configs, err := c.SwapConfigs(t.Context(), NoRestart, successors(readAll(t, c, 4), pair...))
-	must(t, err)
+	must(t, errors.Join(err, c.Settle(t.Context(), configs)))
 	reply, err := c.guarded(t.Context())
 	must(t, err)
 	_, err = etcdserverpb.NewKVClient(c.pool.current().conn).Compact(t.Context(), &etcdserverpb.CompactionRequest{Revision: reply.Header.Revision})
@@ -274,7 +274,7 @@ func TestPlannerResumesItsDraft(t *testing.T) {
 	must(t, err)
 	want := readAll(t, c, 4)
 	swapped, err := c.SwapConfigs(t.Context(), NoRestart, successors(want[:1], pair...))
-	must(t, err)
+	must(t, errors.Join(err, c.Settle(t.Context(), swapped)))
 	want[0] = swapped[0]
 	// This is what a crash among the configs leaves, with a node that came
 	// meanwhile and that a new plan would make the primary.

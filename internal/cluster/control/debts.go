@@ -9,6 +9,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -23,6 +25,8 @@ import (
 
 // paidPrefix has an empty key for each debt that this history has paid. It needs shard.Level5.
 const paidPrefix = keyPrefix + "paid/"
+
+var errNewDebt = status.Error(codes.Unavailable, "a control member has just restarted")
 
 // debt names one start of a member that may have forgotten entries.
 type debt string
@@ -104,6 +108,20 @@ func (d *debts) pay(ctx context.Context, server *etcdserver.EtcdServer) error {
 			return err
 		}
 	}
+}
+
+// whilePaid pays all debts, and then serves a call. It withholds the answer if the member has learnt of a debt meanwhile,
+// since that answer may be from a history which lacks an entry, and has no restart yet to hide its tentative configs (S20).
+func (d *debts) whilePaid(ctx context.Context, server *etcdserver.EtcdServer, serve func() (any, error)) (any, error) {
+	known := d.count()
+	if err := d.pay(ctx, server); err != nil {
+		return nil, err
+	}
+	answer, err := serve()
+	if err == nil && d.count() > known {
+		return nil, errNewDebt
+	}
+	return answer, err
 }
 
 // recordRestart records one in any case, and pays the debts with it.

@@ -101,10 +101,19 @@ func (e *endpoint) keepExamining(ctx context.Context) {
 	}
 }
 
+func embedded(e *endpoint) bool {
+	last := e.examiner.passed()
+	return last != nil && !last.outside
+}
+
+// mayBeOutside reports that this client has to record the store's restarts, as far as it knows.
+func (p *pool) mayBeOutside() bool {
+	return p.options.Examines && !slices.ContainsFunc(p.all(), embedded)
+}
+
 // beforeSwap returns the context for a swap. An outside member that ran on may have formed a
 // quorum with others that have gone back, so it takes most of them, as in a rollCall.
 func (p *pool) beforeSwap(ctx context.Context) (context.Context, error) {
-	embedded := func(e *endpoint) bool { last := e.examiner.passed(); return last != nil && !last.outside }
 	if !p.options.Examines {
 		return ctx, nil
 	}

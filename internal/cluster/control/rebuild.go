@@ -58,7 +58,7 @@ func (c *Client) AllConfigs(ctx context.Context, cluster shard.ClusterID, floor 
 	for i := range ids {
 		ids[i] = shard.ID(i)
 	}
-	return store.ReadConfigs(ctx, ids)
+	return store.LastConfigs(ctx, ids)
 }
 
 // LastLayout returns the layout that a store holds, even if it must be rebuilt, or nil.

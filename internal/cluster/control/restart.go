@@ -113,7 +113,7 @@ func (t threshold) cross(ctx context.Context, server *etcdserver.EtcdServer, res
 // WatchRestarts calls seen with the last Restart, if there was one, and with later
 // ones, until ctx ends. It repeats one after an error or an outage.
 func (c *Client) WatchRestarts(ctx context.Context, seen func(Restart) error) {
-	found := func(kvs []*mvccpb.KeyValue) error { return seen(Restart(kvs[len(kvs)-1].Value)) }
+	found := func(kvs []*mvccpb.KeyValue) error { return seen(c.noteRestart(kvs[len(kvs)-1]).Restart) }
 	retry(ctx, func() {
 		select {
 		case <-c.missedRestart: // The read answers it.

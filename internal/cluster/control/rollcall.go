@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -69,10 +70,18 @@ func (r *rollCall) intercept(ctx context.Context, request any, _ *grpc.UnaryServ
 	case len(t.Compare) > 0: // Client.guard has sent it. Members compare their histories without a condition.
 		err = r.admit(ctx)
 	}
-	if err != nil {
+	switch server := r.server.Load(); {
+	case err != nil:
 		return nil, err
+	case isTxn && server != nil && slices.ContainsFunc(t.Success, concernsConfigs):
+		return r.debts.whilePaid(ctx, server, func() (any, error) { return serve(ctx, request) })
 	}
 	return serve(ctx, request)
+}
+
+// concernsConfigs finds a swap, or a read of a config.
+func concernsConfigs(op *etcdserverpb.RequestOp) bool {
+	return countsSwap(op) || bytes.HasPrefix(op.GetRequestRange().GetKey(), []byte(configPrefix))
 }
 
 // answeredRoll is a call that most members have answered.
@@ -115,17 +124,15 @@ func (r *rollCall) admitSwap(ctx context.Context) error {
 	if server == nil {
 		return errNoRoll
 	}
-	if !r.lastAhead.Load().holdsAt(beginRoll(server), aheadRollLife) {
-		err := r.call(ctx, server)
-		// The swap has waited out an election. Its caller would repeat it only after SwapRepeat, since the old leader never answers.
-		for tries := 0; metElection(err) && tries < callsPerElection; tries++ {
-			err = r.call(ctx, server)
-		}
-		if err != nil {
-			return err
-		}
+	if r.lastAhead.Load().holdsAt(beginRoll(server), aheadRollLife) {
+		return nil
 	}
-	return r.debts.pay(ctx, server) // The leader has answered that call through Raft, so this member knows its debts.
+	err := r.call(ctx, server) // The leader answers that call through Raft, so this member then knows its debts.
+	// The swap has waited out an election. Its caller would repeat it only after SwapRepeat, since the old leader never answers.
+	for tries := 0; metElection(err) && tries < callsPerElection; tries++ {
+		err = r.call(ctx, server)
+	}
+	return err
 }
 
 // callsPerElection is how many roll calls one election can fail: a member learns of its leader, and later of its term.

@@ -65,7 +65,7 @@ func stampIs[N ~uint64](key string, n N) []clientv3.Cmp {
 func missing(key string) clientv3.Cmp { return clientv3.Compare(clientv3.CreateRevision(key), "=", 0) }
 
 // marshal encodes a type that JSON can always represent.
-func marshal[T shard.Config | registration | placement.Spec | *placement.Layout | placement.Change | patch](v T) string {
+func marshal[T shard.Config | registration | placement.Spec | *placement.Layout | placement.Change | patch | replaced | assent](v T) string {
 	data, err := json.Marshal(v)
 	if err != nil {
 		panic(err)

@@ -17,30 +17,37 @@ const maxRangeShards = 8
 
 func shardKey(prefix string, id shard.ID) string { return fmt.Sprintf("%s%05d", prefix, id) }
 
+// shardValue is the value of a shard's key, and the last restart before it was read.
+type shardValue struct {
+	value []byte
+	after datedRestart
+}
+
 // readShards returns the value that each of some shards has under a prefix, if any.
-func (c *Client) readShards(ctx context.Context, commit committer, prefix string, ids []shard.ID) (map[shard.ID][]byte, error) {
+func (c *Client) readShards(ctx context.Context, commit committer, prefix string, ids []shard.ID) (map[shard.ID]shardValue, error) {
 	batches := slices.Collect(slices.Chunk(rangesOver(prefix, ids), maxTxnShards))
 	replies := make([]*clientv3.TxnResponse, len(batches))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxTxnsInFlight)
 	for i, ops := range batches {
 		group.Go(func() (err error) {
-			replies[i], err = c.guard(ctx, commit, ops...)
+			replies[i], err = c.guard(ctx, commit, append(ops, clientv3.OpGet(restartKey))...)
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	values := make(map[shard.ID][]byte, len(ids))
+	values := make(map[shard.ID]shardValue, len(ids))
 	for i, reply := range replies {
+		after := c.noteRestart(entryOf(reply.Responses[len(batches[i])]))
 		for _, answer := range reply.Responses[:len(batches[i])] {
 			for _, kv := range answer.GetResponseRange().GetKvs() {
 				id, err := strconv.ParseUint(string(kv.Key[len(prefix):]), 10, 16)
 				if err != nil {
 					return nil, fmt.Errorf("%s: %w", kv.Key, errBadValue)
 				}
-				values[shard.ID(id)] = kv.Value
+				values[shard.ID(id)] = shardValue{kv.Value, after}
 			}
 		}
 	}

@@ -31,16 +31,19 @@ func (c *Client) WaiveShards(ctx context.Context, ids []shard.ID) error {
 	if err != nil || !last.InQuestion() {
 		return err
 	}
-	for some := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(ids))), maxTxnShards) {
-		ops := make([]clientv3.Op, len(some))
-		for i, id := range some {
-			ops[i] = clientv3.OpPut(waiverKey(id), string(last))
-		}
-		if _, err := c.guarded(ctx, ops...); err != nil {
-			return err
-		}
+	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
+	configs, err := c.LastConfigs(ctx, ids)
+	if err == nil {
+		err = c.Reveal(ctx, last, configs)
 	}
-	return nil
+	if err != nil {
+		return err
+	}
+	ops := make([]clientv3.Op, len(ids))
+	for i, id := range ids {
+		ops[i] = clientv3.OpPut(waiverKey(id), string(last))
+	}
+	return c.writeEach(ctx, ops)
 }
 
 // Waived returns the shards whose swaps need nobody to vouch for r.

@@ -44,12 +44,12 @@ func (c *Client) ReadWitnesses(ctx context.Context, ids []shard.ID) (all []shard
 	}
 	decoded := map[string]shard.Witnesses{"": {}} // A sync set's shards have the same.
 	for _, id := range ids {
-		stored, known := decoded[string(values[id])]
+		stored, known := decoded[string(values[id].value)]
 		if !known {
-			if json.Unmarshal(values[id], &stored) != nil {
+			if json.Unmarshal(values[id].value, &stored) != nil {
 				return nil, fmt.Errorf("witnesses of shard %d: %w", id, errBadValue)
 			}
-			decoded[string(values[id])] = stored
+			decoded[string(values[id].value)] = stored
 		}
 		all = append(all, stored)
 	}

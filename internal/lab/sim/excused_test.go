@@ -203,6 +203,7 @@ func TestARollbackPastTheReturnOfAnExcusedNodeLosesItsWrites(t *testing.T) {
 		crash f1 f2
 		excuse f1,f2
 		within 1s witnesses=a,b,c
+		advance 2s               # That config is settled.
 		put k=old                => confirmed
 		backup a b
 		crash c

@@ -2,17 +2,18 @@ package sim
 
 import "testing"
 
-// The primary dies with two writes that it has not confirmed.
-const primaryDiesInTwoWrites = `
+// The primary dies with three writes that it has not confirmed. Its successor logs two entries of its own, one for each swap.
+const primaryDiesInThreeWrites = `
 	put other=v a            => pending
+	put more=v a             => pending
 	put k=kept a             => pending
 	crash a
 	within 3s primary=b writable=yes
 `
 
-// Every other disk is lost once its successor has shown version 3, and the old primary is promoted.
+// Every other disk is lost once its successor has shown version 4, and the old primary is promoted.
 const onlyTheOldPrimaryIsLeft = `
-	version b k              => 3
+	version b k              => 4
 	wipe b c f1 f2
 	mend
 	start *
@@ -23,13 +24,13 @@ const onlyTheOldPrimaryIsLeft = `
 `
 
 func TestAKeptWriteNeverHasTheVersionOfALostOne(t *testing.T) {
-	const setUp = "cluster \n isolate a" + primaryDiesInTwoWrites + "put k=lost => confirmed" + onlyTheOldPrimaryIsLeft
-	tell(t, setUp+"version a k => !3")
+	const setUp = "cluster \n isolate a" + primaryDiesInThreeWrites + "put k=lost => confirmed" + onlyTheOldPrimaryIsLeft
+	tell(t, setUp+"version a k => !4")
 }
 
 // To a, this is the same run, so the row's version must change here too, although its successor has kept the write.
 func TestAKeptWriteGetsANewVersionEvenIfItWasConfirmed(t *testing.T) {
-	tell(t, "cluster \n cut-store a \n mute * a"+primaryDiesInTwoWrites+onlyTheOldPrimaryIsLeft+"version a k => !3")
+	tell(t, "cluster \n cut-store a \n mute * a"+primaryDiesInThreeWrites+onlyTheOldPrimaryIsLeft+"version a k => !4")
 }
 
 func TestAWriteThatThePromotedCopyKnewToBeCommittedKeepsItsVersion(t *testing.T) {

@@ -36,7 +36,7 @@ func Forgetting(seed Seed, trace io.Writer) (Summary, error) {
 	r := c.newRebuilder()
 	clients, m, saboteur := c.randomClients(), c.newMischief(), c.newClient(c.nodes[0].Region)
 	saboteur.every(pick(c.rng, 2*time.Second, 6*time.Second, time.Minute), c.store.sabotage)
-	c.store.lastWords = pick(c.rng, 0, 0.1, 0.4)
+	c.store.lastWords, c.store.reviving = pick(c.rng, 0, 0.1, 0.4), 0.3
 	c.advance(faultTime)
 	m.stop()
 	c.store.lastWords = 0

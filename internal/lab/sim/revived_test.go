@@ -1,40 +1,160 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
-
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+	"time"
 )
 
-// Nobody hears of a's swap, and c wins the same epoch behind a cut. The store then restarts with a's swap, and only a's side reaches it.
+// Nobody hears of a's swap.
+const unheardSwap = `
+	cluster nodes=7
+	cut-store c f1 f2
+	store parks
+	cut c,f1,f2 a,b,f3,f4
+	within 5s parked=yes
+	mute-store a b f3 f4
+	store up
+	within 5s epoch=2
+`
+
+// c wins the same epoch behind a cut.
+const storedRival = `
+	cut-store a b f3 f4
+	mend-store c f1 f2
+	advance 15s
+	put k=v                  => confirmed
+	cut-store c f1 f2
+`
+
+// The store then restarts with a's swap, and only a's side reaches it.
 func TestASwapThatNobodyHeardOfDoesNotTakeEffectAfterItsRival(t *testing.T) {
-	const unheard = `
-		cluster nodes=7
-		cut-store c f1 f2
-		store parks
-		cut c,f1,f2 a,b,f3,f4
-		within 5s parked=yes
-		mute-store a b f3 f4
-		store up
-		within 5s epoch=2
-	`
-	const rival = `
-		cut-store a b f3 f4
-		mend-store c f1 f2
-		advance 15s
-		put k=v                  => confirmed
-		cut-store c f1 f2
-	`
 	for name, dropped := range map[string]string{
 		"only a dead leader had logged it":       "rewind-store 1",
 		"it was stored, and the store went back": "restart-store 1\nadvance 1s",
 	} {
 		t.Run(name, func(t *testing.T) {
-			tellOfLoss(t, knownbug.Always(t, "logged-swap-outlives-its-rival", "claims to have all"), unheard+dropped+rival, `
+			tell(t, unheardSwap+dropped+storedRival+`
 				revive-swap
 				mend-store a b f3 f4
 				advance 10s
 			`)
+		})
+	}
+}
+
+func TestReviving(t *testing.T) { runRandom(t, Reviving) }
+
+// The store shows the first swap to the rival's nodes too, after they have lost their memory.
+func TestS20ARivalIsRecognizedFromItsLog(t *testing.T) {
+	tell(t, unheardSwap+"rewind-store 1"+storedRival+`
+		crash *
+		revive-swap
+		mend
+		start *
+		within 3s store=lost
+	`)
+}
+
+// In a large group the old primary may stay away, so nobody can swap its config again.
+func TestS20APrimaryRevealsItsConfigAfterAPowerLoss(t *testing.T) {
+	tell(t, `
+		cluster nodes=15
+		crash a
+		within 3s primary!=a writable=yes
+		put k=v                  => confirmed
+		crash *
+		restart-store
+		expect store=hiding
+		start b c f1 f2 f3 f4 f5 f6 f7 f8 f9 f10 f11 f12
+		within 10s writable=yes store=sound
+		get primary k 0s         => v
+	`)
+}
+
+func TestS20ACommitRevealsTheConfigOfADeadPrimary(t *testing.T) {
+	tell(t, `
+		cluster nodes=7
+		crash a
+		within 3s primary=b writable=yes
+		store down
+		put k=v                  => confirmed
+		advance 5s
+		crash b
+		store up
+		restart-store
+		expect store=hiding
+		within 5s primary!=b writable=yes store=sound
+		get primary k 0s         => v
+	`)
+}
+
+func TestS20ASettledConfigIsNeverHidden(t *testing.T) {
+	tell(t, `
+		cluster
+		crash a
+		within 3s primary!=a writable=yes
+		advance 1100ms
+		restart-store
+		expect store=sound
+	`)
+}
+
+// c has adopted the config, so it cannot vouch for the replaced one. But nothing shows that b has led in it.
+func TestS20TheNodesRevealAConfigThatOnlyItsPrimaryHasMissed(t *testing.T) {
+	tell(t, `
+		cluster
+		store parks
+		isolate a
+		within 5s parked=yes
+		mute-store b
+		drop * b Announce
+		store up
+		within 1s epoch=2 c.config=current b.config=old
+		restart-store
+		expect store=hiding
+		mend
+		mend-store b
+		within 10s writable=yes store=sound
+	`)
+}
+
+// The config may have taken effect, and with the setting a swap waits for no vouches.
+func TestS20ATrustOfAllDisksRevealsAHiddenConfig(t *testing.T) {
+	tell(t, `
+		cluster nodes=7
+		crash a
+		within 3s primary=b writable=yes
+		put k=v                  => confirmed
+		crash *
+		restart-store
+		start a c
+		cut-store c
+		advance 5s
+		expect store=hiding
+		restores never
+		within 5s store=sound
+		start *
+		mend-store c
+		within 10s writable=yes
+		get primary k 0s         => v
+	`)
+}
+
+// The power fails at each moment of a failover, and every machine returns.
+func TestS20NoMomentOfAFailoverLeavesAConfigHidden(t *testing.T) {
+	for after := time.Duration(0); after < 20*time.Millisecond; after += 500 * time.Microsecond {
+		t.Run(after.String(), func(t *testing.T) {
+			tell(t, fmt.Sprintf(`
+			cluster
+			load 10ms
+			kill a
+			advance %v
+			crash *
+			restart-store
+			start *
+			within 10s writable=yes store=sound
+		`, after))
 		})
 	}
 }

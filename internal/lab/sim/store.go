@@ -120,7 +120,8 @@ func (p *process) Read(id shard.ID) {
 		floor := p.node.disk.floor
 		p.request(&p.reads, id, s.trip(p.node), func() {
 			if s.serves(floor) {
-				s.tell(p, s.held(id))
+				p.input(func() { p.judgeHidden(id) })
+				s.tell(p, s.stored(id).Config)
 			}
 		})
 	}
@@ -130,19 +131,19 @@ func (p *process) Read(id shard.ID) {
 func (p *process) Swap(next shard.Config) {
 	c, s := p.cluster, &p.cluster.store
 	c.logf("%s shard %d: proposes epoch %d as %v", p.node.ID, next.Shard, next.Epoch, next.Members)
-	from := p.core.Config(next.Shard)
-	if !s.void(from) {
+	swap := p.core.Swap(next)
+	if !s.void(swap.From) {
 		c.truths[next.Shard].checkProposal(p, next)
 	}
-	floor, heard, witnesses := p.node.disk.floor, p.heard, p.core.NextWitnesses(next.Shard)
+	floor, heard := p.node.disk.floor, p.heard
 	land := func() {
-		wins := s.serves(floor) && heard == s.inQuestion && reflect.DeepEqual(s.held(next.Shard), from)
-		if _, forgot := s.forgotten[next.Shard]; wins && forgot {
-			s.voidForgotten(p, next)
-		}
+		stored := s.stored(next.Shard)
+		wins := s.serves(floor) && heard == s.inQuestion && reflect.DeepEqual(stored.Config, swap.From) && (swap.Tentative || !stored.Hides())
 		if wins {
+			s.voidForgotten(p, swap)
 			s.put(next)
-			s.nameWitnesses(next, witnesses)
+			s.nameWitnesses(next, swap.Witnesses)
+			s.noteSwap(swap)
 			if c.chance(s.lastWords) {
 				s.sabotage()
 				c.after(c.upTo(4*time.Second), func() { p.takeAnswer(heard, next) })
@@ -150,7 +151,7 @@ func (p *process) Swap(next shard.Config) {
 			}
 		}
 		if s.serves(floor) {
-			s.tell(p, s.held(next.Shard))
+			s.tell(p, s.stored(next.Shard).Config)
 		}
 	}
 	switch {

@@ -131,6 +131,8 @@ func (s *story) fact(name string) string {
 		primary := s.byID[config.Primary().Node]
 		latest := primary.process.core.TimeOfDay().At(primary.process.now(), primary.wall()).Latest
 		return (time.Duration(wallAt(s.now)-latest) * time.Millisecond).String()
+	case "store":
+		return s.store.describe(0)
 	case "parked":
 		return yesNo(len(s.store.parked) > 0, "yes", "no")
 	case "sets": // How many different ones the shards have.

@@ -70,6 +70,5 @@ func (s *story) renameHost(args []string) {
 // reviveSwap is the command `revive-swap`. The store restarts, and holds the last config that was replaced before it took effect.
 func (s *story) reviveSwap([]string) {
 	s.restartStore(nil)
-	revived := s.store.voided[len(s.store.voided)-1]
-	s.store.forgotten[revived.Shard] = revived
+	s.store.revive(s.store.voided[len(s.store.voided)-1])
 }

@@ -17,17 +17,21 @@ type restart int
 
 // memory is how far the store can be believed (S10). The zero value is a store that never restarted.
 type memory struct {
-	forgotten  map[shard.ID]shard.Config // What it holds instead of a shard's last config.
-	lost       bool                      // It is empty, or a node has caught it going back.
-	floor      shard.Epoch
-	basis      shard.LayoutVersion // Of the layout that the last rebuild has taken, if the store had lost its own.
-	restarts   restart
-	inQuestion restart
-	voided     []shard.Config // Forgotten before they took effect, and then replaced.
-	vouchers   shard.Vouches
-	visitors   []shard.Member // The runs that have reached it since its restart, with no cause for doubt.
+	forgotten   map[shard.ID]shard.Config // What it holds instead of a shard's last config.
+	lost        bool                      // It is empty, or a node has caught it going back.
+	floor       shard.Epoch
+	basis       shard.LayoutVersion // Of the layout that the last rebuild has taken, if the store had lost its own.
+	restarts    restart
+	restartedAt moment
+	inQuestion  restart
+	voided      []shard.Config // Forgotten before they took effect, and then replaced.
+	tentative   map[configName]*tentative
+	vouchers    shard.Vouches
+	visitors    []shard.Member // The runs that have reached it since its restart, with no cause for doubt.
 	// lastWords is the chance that the store restarts just after a swap, whose reply then comes late.
 	lastWords float64
+	// reviving is the chance that it goes back to before a config was settled, and that it brings void configs back.
+	reviving float64
 	// takesNoOffer makes a rebuild keep its first layout.
 	takesNoOffer bool
 }
@@ -41,7 +45,7 @@ type standing struct {
 	stops    shard.Stops
 }
 
-// held returns the config that the store answers with.
+// held returns the last config that the store has. It may hide that one.
 func (s *store) held(id shard.ID) shard.Config {
 	if config, forgot := s.forgotten[id]; forgot {
 		return config
@@ -57,6 +61,9 @@ func (s *store) sabotage() {
 		most = 0
 	}
 	s.restart(func([]shard.Config) int { return s.cluster.rng.IntN(most + 1) })
+	if s.chance(s.reviving) {
+		s.reviveAny()
+	}
 	s.lost = s.lost || s.cluster.chance(0.15)
 }
 
@@ -64,11 +71,15 @@ func (s *store) sabotage() {
 func (s *store) restart(forgets func(history []shard.Config) int) {
 	c := s.cluster
 	s.restarts++
+	s.restartedAt = c.now
 	s.inQuestion, s.vouchers, s.visitors = s.restarts, shard.Vouches{}, nil
 	for id, history := range s.history {
 		old := history[max(0, len(history)-1-forgets(history))]
 		if old.Epoch >= s.floor && old.Epoch < s.held(shard.ID(id)).Epoch {
 			s.forgotten[old.Shard] = old
+			if s.chance(s.reviving) {
+				s.unsettle(old)
+			}
 			delete(s.watermarks, old.Shard)
 		}
 	}
@@ -135,9 +146,15 @@ func (p *process) visit() {
 		p.core.StoreRestarted(shard.Restart(fmt.Sprint(p.heard)))
 	}
 	var stored []shard.Config
+	seenPast := false
 	for _, id := range n.layout.ShardsOf(n.ID) {
 		p.vet(id)
-		stored = append(stored, s.held(id))
+		p.judgeHidden(id)
+		found := s.stored(id)
+		stored, seenPast = append(stored, found.Config), seenPast || found.Hides() && p.core.Highest(id) > found.Config.Epoch
+	}
+	if seenPast {
+		return
 	}
 	if !s.lost && p.Intact() && !slices.Contains(s.vouchers.Nodes, n.ID) {
 		s.vouchers.Nodes = append(s.vouchers.Nodes, n.ID)
@@ -157,22 +174,28 @@ func (p *process) maySwap(next shard.Config) bool {
 	return p.heard == 0 || p.core.Vouched(next, p.cluster.store.vouchers)
 }
 
-// voidForgotten judges a swap that gives an epoch out again. That is harmless only if no
-// forgotten config has taken effect, and none does later, which the other checks then show.
-func (s *store) voidForgotten(p *process, next shard.Config) {
-	c, id := s.cluster, next.Shard
-	history := s.history[id]
-	if next.Epoch > s.config(id).Epoch { // It has skipped them.
+// voidForgotten follows a swap that has won. It may have replaced configs that the store had forgotten, or hid.
+func (s *store) voidForgotten(p *process, swap shard.Swap) {
+	id := swap.Next.Shard
+	if swap.Next.Epoch > s.config(id).Epoch { // There are none, or it has skipped them.
 		delete(s.forgotten, id)
 		return
 	}
-	kept := 1 + slices.IndexFunc(history, func(config shard.Config) bool { return config.Epoch == s.held(id).Epoch })
+	s.voidAfter(p, swap.From)
+}
+
+// voidAfter judges a node that gives an epoch out again. That is harmless only if no config
+// after from has taken effect, and none does later, which the other checks then show.
+func (s *store) voidAfter(p *process, from shard.Config) {
+	c, id := s.cluster, from.Shard
+	history := s.history[id]
+	kept := 1 + slices.IndexFunc(history, func(config shard.Config) bool { return config.Epoch == from.Epoch })
 	for _, config := range history[kept:] {
 		primary := c.byID[config.Primary().Node]
 		leads := primary.runs(config.Primary()) && reflect.DeepEqual(primary.process.core.Config(id), config)
 		if leads || c.truths[id].head.point.Epoch >= config.Epoch {
 			c.failf("S10: %s won epoch %d of shard %d again, after %+v had taken effect; only %v vouched for the store",
-				p.node.ID, s.held(id).Epoch+1, id, config, s.vouchers)
+				p.node.ID, from.Epoch+1, id, config, s.vouchers)
 		}
 	}
 	c.logf("store shard %d: %+v never take effect", id, history[kept:])

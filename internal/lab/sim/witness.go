@@ -76,8 +76,7 @@ func (s *store) nameWitnesses(config shard.Config, nodes []shard.NodeID) {
 // ReadWitnesses implements replica.Witness.
 func (p *process) ReadWitnesses(id shard.ID, epoch shard.Epoch) {
 	p.readStore(&p.lists, id, func(s *store) func() {
-		held := s.held(id).Epoch
-		stored := shard.Witnesses{Epoch: held, Nodes: s.witnesses[id][held]}
+		stored := s.storedWitnesses(id, epoch)
 		return func() { p.core.WitnessesAre(id, epoch, stored) }
 	})
 }
@@ -85,7 +84,7 @@ func (p *process) ReadWitnesses(id shard.ID, epoch shard.Epoch) {
 // Confirm implements replica.Witness.
 func (p *process) Confirm(id shard.ID, awayAt shard.Instant) {
 	p.readStore(&p.absences, id, func(s *store) func() {
-		held := replica.Held{Config: s.held(id), AwayAt: awayAt, InQuestion: s.inQuestion != 0, Vouches: s.vouchers}
+		held := replica.Held{Config: s.stored(id).Config, AwayAt: awayAt, InQuestion: s.inQuestion != 0, Vouches: s.vouchers}
 		return func() { p.core.StoreHolds(held) }
 	})
 }

@@ -57,13 +57,8 @@ func (c *Core) Proposes(next shard.Config) bool {
 	return u != nil && u.set.Proposes(next)
 }
 
-// NextWitnesses returns the nodes to store with a shard's last Control.Swap.
-func (c *Core) NextWitnesses(id shard.ID) []shard.NodeID {
-	if u := c.unit(id); u != nil {
-		return u.set.NextWitnesses()
-	}
-	return nil
-}
+// Swap returns all that the store needs for a Control.Swap that the core still Proposes.
+func (c *Core) Swap(next shard.Config) shard.Swap { return c.unit(next.Shard).set.Swap(next) }
 
 // StoreRestarted reports that the control store may have gone back. It comes before the
 // node vouches for it. The answers to earlier calls must then go to Adopt, as hearsay.

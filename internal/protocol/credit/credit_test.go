@@ -338,3 +338,16 @@ func TestALateWriteThatHasEndedTakesNoTurn(t *testing.T) {
 		t.Errorf("%d of %d writes were late ones", sender.late, 10*lateOneIn)
 	}
 }
+
+func TestOnlyAShortBacklogLeavesWithALinksFirstNewWrites(t *testing.T) {
+	const prompt = 200
+	for backlog, allLeave := range map[int]bool{prompt: true, prompt + 1: false} {
+		q, sender, now := Queue{Window: NewWindow(200*ms, true)}, new(liveOnes), shard.Instant(time.Second)
+		for i := range prompt + backlog {
+			q.Add(Write{Deadline: now.Add(10 * time.Second), Late: i >= prompt}, now)
+		}
+		if q.Serve(sender, now); (sender.late == backlog) != allLeave {
+			t.Errorf("%d of %d late writes have left before the first answer", sender.late, backlog)
+		}
+	}
+}

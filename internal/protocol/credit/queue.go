@@ -199,7 +199,13 @@ func (q *Queue) lateMayLeave(now shard.Instant) bool {
 	if q.ofServer && now < q.backlogUntil {
 		kind = ofOutage
 	}
-	return q.prompt() == 0 && q.hasRoom(kind, now)
+	return q.prompt() == 0 && (q.hasRoom(kind, now) || q.followsShortOutage() && !q.Refusing(now))
+}
+
+// followsShortOutage reports that a server's link has had fewer late writes than new ones, and no confirmation yet.
+// The new writes fill its first window, so the few oldest would wait for a round trip or two more.
+func (q *Queue) followsShortOutage() bool {
+	return q.ofServer && q.confirmedAt == 0 && q.lateSent+uint64(len(q.late)) <= q.sent-q.lateSent
 }
 
 // next takes the write whose turn it is, if there is credit for it.

@@ -38,6 +38,7 @@ type Window struct {
 	sent     uint64  // The last Ticket's number.
 	returned uint64  // Of the latest write whose credit has returned. It is at most sent.
 	refused  uint64  // Of the latest write that was refused as any would be.
+	lateSent uint64  // How many of those were late.
 	earned   float64 // The size, less the spare credits.
 
 	listedTrip time.Duration // By the layout's distances.
@@ -164,6 +165,9 @@ func (w *Window) spend(late bool, now shard.Instant) Ticket {
 	}
 	if w.owedSince == 0 {
 		w.owedSince = now.Add(w.unqueued())
+	}
+	if late {
+		w.lateSent++
 	}
 	w.sent++
 	w.sentAt = now

@@ -25,6 +25,8 @@ type Witness interface {
 	// ReadWitnesses asks the control store for the witnesses of the config of an epoch.
 	// The last that it has stored for the shard may come back.
 	ReadWitnesses(id shard.ID, epoch shard.Epoch)
+	// Settle tells the control store that an entry of a tentative config's epoch has committed (S20). The owner repeats a failure.
+	Settle(config shard.Config)
 	// Confirm asks the control store for a Held, after the absence that was found at a time (S19).
 	Confirm(id shard.ID, awayAt shard.Instant)
 }

@@ -20,7 +20,7 @@ type cohort struct {
 	planned *int // The sizes of all cohorts of its plan, among which a failover moves the shards.
 	sentry  *Set // On their primary, the one that never rests (F7).
 
-	resizedAt            shard.Instant
+	formedAt, resizedAt  shard.Instant
 	provenAt             shard.Instant // The newest proof of any copy.
 	tickedAt, reviewedAt shard.Instant // See reviewDue.
 	takenAt              shard.Instant // When another node last took one of its shards over.
@@ -30,6 +30,7 @@ type cohort struct {
 	ranking              ranking
 	roll                 roll
 	reservedAt           shard.Instant // See keepReserves.
+	standsBy             bool          // See standBy.
 	linkedAt             shard.Instant // See keepWitnessLinks.
 	lead                 lead
 	invitedAt            map[shard.Member]shard.Instant
@@ -52,7 +53,7 @@ func (s *Set) joinCohort() {
 	s.leaveCohort()
 	i := slices.IndexFunc(n.cohorts, fits)
 	if i < 0 {
-		i, n.cohorts = len(n.cohorts), append(n.cohorts, &cohort{members: members, plan: plan, small: n.host.SmallCohort, planned: n.plannedFor(plan), lead: lead{}})
+		i, n.cohorts = len(n.cohorts), append(n.cohorts, &cohort{members: members, plan: plan, small: n.host.SmallCohort, planned: n.plannedFor(plan), lead: lead{}, formedAt: s.host.Now})
 	}
 	s.cohort = n.cohorts[i]
 	s.cohort.size, s.cohort.resizedAt = s.cohort.size+1, s.host.Now

@@ -114,6 +114,7 @@ func (s *Set) EndDoubts() {
 // goOn follows the end of either doubt.
 func (s *Set) goOn() {
 	if s.Leads() {
+		s.primary.beginEpoch()
 		s.primary.commit()
 		s.primary.prove()
 		s.primary.writes.ReviewHeld()

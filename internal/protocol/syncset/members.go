@@ -234,6 +234,7 @@ func (p *primary) reconfigure() {
 		}
 	}
 	p.noteSpread()
+	p.beginEpoch()
 	p.course.charted, p.roundDue = false, true
 	c.Touch()
 	if p.start.Position != 0 && !p.outdated() {

@@ -122,7 +122,7 @@ func (s *Set) takeOver() {
 		p.resume(s.scouting.search)
 		s.scouting = nil
 	}
-	p.start = p.writes.Append(shard.Draft{}).Point
+	p.start = p.writes.Append(c.Config().FirstEntry(s.host.Level)).Point
 	if p.start.Epoch > 1 {
 		c.Note(replica.TookOver, "", s.cause)
 		s.host.Witness.Watermark(c.ID, shard.Point{})
@@ -327,6 +327,7 @@ func (p *primary) commit() {
 	}
 	first := !p.started()
 	p.copy.Commit(floor)
+	p.settle()
 	if len(p.batches) > 0 {
 		p.node.gathering.committed(p.host.Now.Sub(p.batches[0].at))
 	}

@@ -41,7 +41,7 @@ func (s *Set) Calm() bool {
 	case s.primary != nil:
 		return s.primary.content()
 	}
-	if s.primaryTakesNothingIn() {
+	if s.suspicion.ahead || s.primaryTakesNothingIn() {
 		return false
 	}
 	return s.suspicion.since == 0 && len(s.enlistment.joiners) == 0 && s.copy.Config().Primary() != s.host.Self

@@ -1,4 +1,4 @@
-// Package syncset is the protocol of a shard's sync set: rules S1 to S19
+// Package syncset is the protocol of a shard's sync set: rules S1 to S20
 // and F1 of docs/architecture.md. It is pure: no I/O, clock or goroutine.
 //
 // Invariant: every member of the current config whose disk is intact holds every
@@ -126,6 +126,8 @@ func (s *Set) Tick() {
 		s.noteProgress()
 		s.compare()
 		s.keepReserves()
+	} else {
+		s.standBy()
 	}
 	s.index.Tick()
 	if s.primary != nil && !s.outdated() {
@@ -159,6 +161,7 @@ func (s *Set) Review() {
 		s.reviewPrimary()
 		s.reviewIntake()
 	case s.primary != nil:
+		s.primary.beginEpoch()
 		s.primary.markDrop()
 		s.primary.reviewMembers()
 		s.primary.reviewRenewal()

@@ -14,6 +14,7 @@ type suspicion struct {
 	since   shard.Instant // Zero while the primary is well.
 	opinion opinion
 	defers  bool      // The other secondary is getting through a large cohort.
+	ahead   bool      // See claimsAhead.
 	excused bool      // Load explains the primary's silence so far.
 	aside   selfDoubt // That the others work on without it.
 }
@@ -120,17 +121,22 @@ func (s *Set) reviewPrimary() {
 	now, config, doubt := s.host.Now, s.copy.Config(), &s.suspicion
 	s.compareRegions()
 	other, witness := s.witness()
-	reason := s.lostPrimary()
+	reason, wasAhead := s.lostPrimary(), doubt.ahead
+	doubt.ahead = s.claimsAhead(other, witness)
 	if reason == notLost || !s.copy.MayLead() || s.yields(reason) {
 		// A takeover that it no longer wants may have landed all the same.
 		if waited := now.Sub(s.proposedAt); s.proposal != nil && waited > resendEvery && waited < swapLife {
 			s.readConfig()
 		}
-		if doubt.since != 0 {
+		if doubt.since != 0 || wasAhead && !doubt.ahead {
 			s.declaration.pending = false // One that still waits for its witnesses is never sent.
 			s.disband()
 		}
 		s.prepareTakeover()
+		if doubt.ahead {
+			s.enlist()
+			s.askOpinion(witness, &s.cohort.opinion)
+		}
 		doubt.since, doubt.excused, s.scouting = 0, false, nil
 		return
 	}
@@ -191,6 +197,13 @@ func (s *Set) defersTo(other shard.Member, witness *peer.Peer) bool {
 	return now.Sub(s.suspicion.since) < deference+2*witness.Allowance() || atWork
 }
 
+func (s *Set) askOpinion(witness *peer.Peer, o *opinion) {
+	if witness != nil && s.host.Now.Sub(o.askedAt) >= Tick/2 {
+		o.askedAt = s.host.Now
+		witness.Send(wire.Control, s.copy.ID, &wire.Suspect{Epoch: s.copy.Config().Epoch})
+	}
+}
+
 // backedBy asks the other secondary, and reports that this one may go ahead.
 func (s *Set) backedBy(other shard.Member, witness *peer.Peer, reason loss) bool {
 	now, doubt := s.host.Now, &s.suspicion
@@ -198,10 +211,7 @@ func (s *Set) backedBy(other shard.Member, witness *peer.Peer, reason loss) bool
 	if reason.gone() { // That is true of all its shards, so any of them asks for all.
 		opinion = &s.cohort.opinion
 	}
-	if now.Sub(opinion.askedAt) >= Tick/2 {
-		opinion.askedAt = now
-		witness.Send(wire.Control, s.copy.ID, &wire.Suspect{Epoch: s.copy.Config().Epoch})
-	}
+	s.askOpinion(witness, opinion)
 	waited := now.Sub(doubt.since)
 	agreed := opinion.stands(now, witness)
 	switch {
@@ -300,7 +310,7 @@ func (s *Set) onSuspect(from *peer.Peer, m *wire.Suspect) {
 	s.copy.Inform(from, wire.Control, m.Epoch)
 	if s.copy.See(m.Epoch); s.isSecondaryIn(m.Epoch) {
 		primary := s.host.Peers.Get(s.copy.Config().Primary().Node)
-		lost := s.lostPrimary() != notLost || primary.Behind(s.patienceWithPrimary(primary))
+		lost := s.lostPrimary() != notLost || s.nearlyLostPrimary() || primary.Behind(s.patienceWithPrimary(primary))
 		from.Send(wire.Control, s.copy.ID, &wire.Opinion{Epoch: m.Epoch, Lost: lost})
 		s.onOpinion(from, m.Epoch, true)
 	}

@@ -23,14 +23,6 @@ func newConfigs(n *node) configs {
 	return configs{reads: newConfigQueue(n, reads.call), swaps: newConfigQueue(n, n.swapConfigs)}
 }
 
-func (n *node) readConfigs(ctx context.Context, batch []shard.Config) ([]shard.Config, error) {
-	ids := make([]shard.ID, len(batch))
-	for i, config := range batch {
-		ids[i] = config.Shard
-	}
-	return n.store.ReadConfigs(ctx, ids)
-}
-
 func (c configs) Read(id shard.ID) { c.reads.add(shard.Config{Shard: id}) }
 
 func (c configs) Swap(next shard.Config) { c.swaps.add(next) }
@@ -117,6 +109,9 @@ func (q *configQueue) send(ctx context.Context, batch map[shard.ID]shard.Config)
 func (q *configQueue) complain(err error) {
 	if errors.Is(err, control.ErrNoCluster) || errors.Is(err, control.ErrWrongCluster) || errors.Is(err, control.ErrLost) || errors.Is(err, control.ErrRebuilt) {
 		return // vetStore says what to do.
+	}
+	if errors.Is(err, errHidden) {
+		return // The status says so if it lasts.
 	}
 	if errors.Is(err, control.ErrUnvouched) {
 		q.node.Logger.Error("a sync set cannot change", "reason", err)

@@ -27,7 +27,7 @@ func (p *polling) call(ctx context.Context, batch []shard.Config) ([]shard.Confi
 	}
 	stored, err := p.read(ctx, batch)
 	if err != nil {
-		return nil, err
+		return stored, err
 	}
 	if taken := time.Since(began); taken < slowRead {
 		p.rest /= 2

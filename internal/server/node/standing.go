@@ -227,7 +227,7 @@ func (n *node) intact() bool {
 
 // checked makes a call to the store catch it showing an epoch below one that the
 // node had seen before it asked, or other members for an epoch. That includes the epochs in
-// the node's log and intents.
+// the node's log and intents. If the store only hides the later config, the answers come with errHidden.
 func (n *node) checked(call configCall) configCall {
 	return func(ctx context.Context, batch []shard.Config) ([]shard.Config, error) {
 		floor, seen, known := n.store.Floor(), make([]shard.Epoch, len(batch)), make([]shard.Config, len(batch))
@@ -236,21 +236,33 @@ func (n *node) checked(call configCall) configCall {
 				seen[i], known[i] = c.Highest(config.Shard), c.Config(config.Shard)
 			}
 		})
-		stored, err := call(ctx, batch)
-		for i, config := range stored {
-			var reason string
-			switch {
-			case config.Rivals(known[i]):
-				reason = fmt.Sprintf("it gave epoch %d of shard %d out twice", config.Epoch, config.Shard)
-			// A rebuild leaves a shard without a config for a while, but never with an old one.
-			case config.Epoch < seen[i] && (config.Epoch != 0 || floor == 0):
-				reason = fmt.Sprintf("it shows epoch %d of shard %d, and %s has seen %d", config.Epoch, config.Shard, n.ID, seen[i])
-			default:
-				continue
+		charge := func(stored []shard.Config) string {
+			for i, config := range stored {
+				switch {
+				case config.Rivals(known[i]):
+					return fmt.Sprintf("it gave epoch %d of shard %d out twice", config.Epoch, config.Shard)
+				// A rebuild leaves a shard without a config for a while, but never with an old one.
+				case config.Epoch < seen[i] && (config.Epoch != 0 || floor == 0):
+					return fmt.Sprintf("it shows epoch %d of shard %d, and %s has seen %d", config.Epoch, config.Shard, n.ID, seen[i])
+				}
 			}
+			return ""
+		}
+		stored, err := call(ctx, batch)
+		if charge(stored) == "" {
+			return stored, err
+		}
+		last, err := n.store.LastConfigs(ctx, shard.IDsOf(batch))
+		if err != nil {
+			return nil, err
+		}
+		if reason := charge(last); reason != "" {
 			n.store.Accuse(floor, reason)
 			return nil, fmt.Errorf("%w: %s", control.ErrLost, reason)
 		}
-		return stored, err
+		if n.vouching.hadTime() {
+			n.vouching.hold()
+		}
+		return stored, errHidden
 	}
 }

@@ -55,6 +55,13 @@ func (v *vouching) holding() bool {
 	return time.Since(v.heldAt) < heldLife
 }
 
+// hadTime reports that every node which can reach the store has heard of its restart.
+func (v *vouching) hadTime() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.restart.InQuestion() && time.Since(v.heardAt) > control.VouchGrace
+}
+
 // hold notes that a shard waits for nodes to vouch, and reports whether those have had their time.
 func (v *vouching) hold() bool {
 	v.mu.Lock()
@@ -233,7 +240,7 @@ func (n *node) sift(batch []shard.Config) (restart control.Restart, allowed []co
 			switch from := c.Config(next.Shard); {
 			case !c.Proposes(next):
 			case !restart.InQuestion() || slices.Contains(v.waived, next.Shard) || c.Vouched(next, v.vouches):
-				allowed = append(allowed, control.Swap{From: from, Next: next, Witnesses: c.NextWitnesses(next.Shard)})
+				allowed = append(allowed, c.Swap(next))
 			default:
 				unvouched = append(unvouched, from)
 			}

@@ -33,6 +33,13 @@ func (l *latest[V]) put(id shard.ID, value V) {
 	}
 }
 
+func (l *latest[V]) take() (batch map[shard.ID]V) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	batch, l.pending = l.pending, make(map[shard.ID]V)
+	return batch
+}
+
 // dropRepeat forgets a request that was repeated while its answer was on the way.
 func dropRepeat[V comparable](l *latest[V], id shard.ID, answered V) {
 	l.mu.Lock()
@@ -52,11 +59,7 @@ func (l *latest[V]) serve(ctx context.Context, e *engine, handle func(map[shard.
 		case <-l.wake:
 		}
 		var batch map[shard.ID]V
-		e.step(func(*core.Core) {
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			batch, l.pending = l.pending, make(map[shard.ID]V)
-		})
+		e.step(func(*core.Core) { batch = l.take() })
 		if len(batch) > 0 {
 			handle(batch)
 		}
@@ -72,13 +75,14 @@ type witness struct {
 	watermarks *latest[control.Watermark]
 	lists      *latest[shard.Epoch]
 	absences   *latest[shard.Instant]
+	settled    *latest[shard.Config]
 }
 
 func newWitness(n *node) *witness {
 	return &witness{
 		node: n, saved: maps.Collect(maps.All(n.standing.intents)), file: n.folder.IntentFile(n.standing.intents),
 		intents: newLatest[shard.Intent](), watermarks: newLatest[control.Watermark](), lists: newLatest[shard.Epoch](),
-		absences: newLatest[shard.Instant](),
+		absences: newLatest[shard.Instant](), settled: newLatest[shard.Config](),
 	}
 }
 
@@ -112,6 +116,8 @@ func (w *witness) ReadWitnesses(id shard.ID, epoch shard.Epoch) { w.lists.put(id
 
 func (w *witness) Confirm(id shard.ID, awayAt shard.Instant) { w.absences.put(id, awayAt) }
 
+func (w *witness) Settle(config shard.Config) { w.settled.put(config.Shard, config) }
+
 func (w *witness) start(ctx context.Context) {
 	n := w.node
 	n.tasks.Go(func() { w.intents.serve(ctx, &n.engine, w.save) })
@@ -121,6 +127,7 @@ func (w *witness) start(ctx context.Context) {
 	n.tasks.Go(func() {
 		w.lists.serve(ctx, &n.engine, func(batch map[shard.ID]shard.Epoch) { w.readLists(ctx, batch) })
 	})
+	n.tasks.Go(func() { n.keepSettling(ctx, w.settled) })
 	n.tasks.Go(func() { // After a failure the core asks again.
 		w.absences.serve(ctx, &n.engine, func(batch map[shard.ID]shard.Instant) { _ = n.confirmConfigs(ctx, batch) })
 	})
@@ -175,6 +182,7 @@ func (w *witness) raise(ctx context.Context, batch map[shard.ID]control.Watermar
 func (w *witness) readLists(ctx context.Context, asked map[shard.ID]shard.Epoch) {
 	ids := slices.Collect(maps.Keys(asked))
 	lists, _ := w.node.store.ReadWitnesses(ctx, ids)
+	lists = w.node.withReplacedWitnesses(ctx, ids, lists, asked)
 	w.node.engine.step(func(c *core.Core) {
 		for i, list := range lists {
 			dropRepeat(w.lists, ids[i], asked[ids[i]])

@@ -1,0 +1,61 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// Verdict is what a node can say of a config that the control store hides (S20).
+type Verdict uint8
+
+// The verdicts.
+const (
+	Abstains    Verdict = iota // It has seen a later config than the store answers with, and cannot tell which.
+	Assents                    // It knows of no rival.
+	Proves                     // No rival has taken effect.
+	Contradicts                // It knows of a rival or of a later config, so the store has gone back.
+)
+
+// Judge gives the verdict on a hidden config. logged is the first entry of that config's epoch.
+func (c *Core) Judge(stored shard.Stored, logged replica.FirstEntry) Verdict {
+	hidden := stored.Hidden
+	u := c.unit(hidden.Shard)
+	if u == nil {
+		return Assents
+	}
+	known, last := u.copy.Config(), u.copy.Last()
+	seated := c.seats[hidden.Shard].MembersAt(hidden.Epoch)
+	named := logged.Digest == hidden.Digest()
+	loggedRival := logged.Digest != 0 && !named
+	seatedRival := seated != nil && !slices.Equal(seated, hidden.Members)
+	if u.copy.Highest() > hidden.Epoch || known.Rivals(hidden) || loggedRival || seatedRival {
+		return Contradicts
+	}
+	primary := hidden.Primary()
+	leads := known.Epoch == hidden.Epoch && primary == c.host.Self
+	if c.host.TrustsDisks || leads || named && (logged.Committed || primary.Node == c.host.Self.Node) {
+		return Proves
+	}
+	skipped := func(epoch shard.Epoch) bool { return stored.Config.Epoch < epoch && epoch < hidden.Epoch }
+	identified := named || seated != nil && hidden.Generation.Continues(last)
+	if skipped(known.Epoch) || skipped(last.Epoch) || last.Epoch >= hidden.Epoch && !identified {
+		return Abstains
+	}
+	return Assents
+}
+
+// Named returns the nodes that may know of a swap of the config that the store answers with, or of a later one.
+func (c *Core) Named(stored shard.Stored) []shard.NodeID {
+	if intent := c.host.Witness.Intent(stored.Config.Shard); intent.Epoch >= stored.Config.Epoch {
+		return intent.Nodes
+	}
+	return nil
+}
+
+// AwaitsAssents reports that a rival of a hidden config may have taken effect without these nodes' knowledge.
+func (c *Core) AwaitsAssents(stored shard.Stored, assents shard.Assents) bool {
+	u := c.unit(stored.Config.Shard)
+	return u == nil || u.set.AwaitsAssents(stored, assents)
+}
