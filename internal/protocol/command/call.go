@@ -42,6 +42,10 @@ func (c *Command) Split(words [][]byte) (Call, *wire.Refusal) {
 		return c.splitPairs(words), nil
 	case c.Keys == ScriptKeys:
 		return c.splitScript(words)
+	case c.Keys == UsageKey && (len(words) < 2 || !Is(words[0], "usage")):
+		return Call{}, invalid("Cascade has only MEMORY USAGE key")
+	case c.Keys == UsageKey:
+		return Call{c, words[1:2], words[2:]}, nil
 	case c.Keys == WholeDatabase:
 		return Call{c, [][]byte{{}}, words}, nil
 	case c.Keys == noKeys:
@@ -107,6 +111,8 @@ func (c *Command) fits(keys, arguments int) bool {
 		return arguments == 0 && c.takes(words)
 	case KeyPairs:
 		return keys == arguments
+	case UsageKey:
+		return keys == 1
 	case WholeDatabase:
 		return keys == 1 && c.takes(words-1)
 	case ScriptKeys:

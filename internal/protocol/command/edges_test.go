@@ -46,6 +46,7 @@ var forms = map[string]string{
 	"rename renamenx copy":            "STRING TARGET",
 	"getrange substr bitcount":        "STRING COUNT COUNT",
 	"bitpos":                          "STRING 1 COUNT COUNT",
+	"memory":                          "usage STRING samples COUNT",
 	"getbit":                          "STRING COUNT",
 	"setbit":                          "STRING COUNT 1",
 	"setrange":                        "STRING COUNT VALUE",

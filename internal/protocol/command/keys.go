@@ -1,6 +1,8 @@
 package command
 
 import (
+	"cmp"
+
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -23,6 +25,40 @@ func replyType(o *Writer, f Found) {
 	} else {
 		o.Status("none")
 	}
+}
+
+// measureKey is MEMORY USAGE. It replies with the bytes that a key has in the state, before compression. Those of a
+// large collection are worked out from its first members, which lie in the order of their hashes.
+func measureKey(r *Runner) *wire.Refusal {
+	const usualSamples, overheadBytes = 5, 16
+	samples, ok := usualSamples, len(r.args) == 0
+	if len(r.args) == 2 && Is(r.args[0], "samples") {
+		samples, ok = parseCount(r.args[1], 0)
+	}
+	if !ok {
+		return ErrSyntax
+	}
+	key := r.keys[0]
+	row := r.source.Row(key)
+	if !row.Exists() {
+		r.out.Null('$')
+		return nil
+	}
+	bytes := len(key) + len(row.Value) + overheadBytes
+	if row.Type.IsLarge() {
+		members := Size(row)
+		samples = min(cmp.Or(samples, members), members)
+		for _, prefix := range elementPrefixes(row.Type &^ shard.Large) {
+			seen, sampled := 0, 0
+			r.source.Walk(key, shard.Walk{Prefix: prefix, Expect: samples}, func(name, value []byte) bool {
+				seen, sampled = seen+1, sampled+len(key)+len(name)+len(value)+overheadBytes
+				return r.spend(1+len(value)/BytesPerVisit) && seen < samples
+			})
+			bytes += sampled * members / max(seen, 1)
+		}
+	}
+	r.out.count(bytes)
+	return nil
 }
 
 func planDel(c Call) (Plan, *wire.Refusal) {

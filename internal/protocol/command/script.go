@@ -78,10 +78,14 @@ func ErrScriptSize(bytes int) *wire.Refusal {
 	return wire.Refuse(wire.TooLarge, "a script has %d bytes; the limit is %d", bytes, MaxScriptBytes)
 }
 
-// ReachesFurther reports that an encoded command may use keys which it does not name.
-func ReachesFurther(command shard.Command) bool {
-	c := byName[string(command.Name())]
+// ReachesFurther reports that the command may use keys which it does not name.
+func (c *Command) ReachesFurther() bool {
 	return c != nil && (c.Keys == ScriptKeys || c.Keys == WholeDatabase)
+}
+
+// ReachesFurther is the same for an encoded command.
+func ReachesFurther(command shard.Command) bool {
+	return byName[string(command.Name())].ReachesFurther()
 }
 
 // RunsScript reports that the command is EVAL or EVAL_RO.

@@ -32,7 +32,7 @@ func (a action) run(r *Runner) *wire.Refusal { return a(r) }
 // Keys says which of a command's words are keys.
 type Keys uint8
 
-// The keys come directly after the name, but for those of a script.
+// The keys come directly after the name, unless their kind says otherwise.
 const (
 	OneKey Keys = iota
 	TwoKeys
@@ -41,6 +41,7 @@ const (
 	CountedKeys       // Their number, and then the keys.
 	OneAndCountedKeys // A destination, and then the same.
 	ScriptKeys        // A script, and then the same. There may be none.
+	UsageKey          // One, behind the word USAGE.
 	WholeDatabase     // It names none, and concerns them all.
 	noKeys
 )
@@ -112,6 +113,7 @@ var Commands = []Command{
 	{"expireat", -3, OneKey, shard.Level5, Writes | CountsChanges | Timed, planExpire(atSeconds)},
 	{"pexpireat", -3, OneKey, shard.Level5, Writes | CountsChanges | Timed, planExpire(atMilliseconds)},
 	{"persist", 2, OneKey, shard.Level5, Writes | CountsChanges, planner(planPersist)},
+	{"memory", -2, UsageKey, shard.Level5, Reads, action(measureKey)},
 	{"rename", 3, TwoKeys, shard.Level5, Writes, action(rename)},
 	{"renamenx", 3, TwoKeys, shard.Level5, Writes | CountsChanges, action(renameIfFree)},
 	{"copy", -3, TwoKeys, shard.Level5, Writes | CountsChanges, action(copyKey)},

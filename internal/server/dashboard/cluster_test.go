@@ -10,6 +10,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
@@ -58,6 +60,12 @@ func TestRealCluster(t *testing.T) {
 	if err != nil || !bytes.Contains(top, []byte("  celebrity\n")) {
 		t.Errorf("top: %v\n%s", err, top)
 	}
+	// The series of refused commands starts with the first.
+	redisClient := redis.NewClient(&redis.Options{Addr: c.Nodes[0].Addr})
+	defer redisClient.Close()
+	if redisClient.FlushAll(t.Context()).Err() == nil {
+		t.Error("FLUSHALL was not refused")
+	}
 	checkMetrics(t, url)
 
 	primary := c.Node(o.HotShards[0].Primary)
@@ -87,7 +95,7 @@ func checkMetrics(t *testing.T, url string) {
 		}
 	}
 	for _, line := range regexp.MustCompile(`(?m)^cascade_\w+\{.*`).FindAll(metrics, -1) {
-		if !regexp.MustCompile(`\{((le|kind|for|fate)="[^"]+",?)+\} |^cascade_node_info`).Match(line) {
+		if !regexp.MustCompile(`\{((le|kind|for|fate|command)="[^"]+",?)+\} |^cascade_node_info`).Match(line) {
 			t.Errorf("a metric has labels: %s", line)
 		}
 	}

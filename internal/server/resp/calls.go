@@ -14,7 +14,7 @@ import (
 
 var keySpans = [...]keySpan{
 	command.OneKey: oneKey, command.TwoKeys: {1, 2, 1}, command.OnlyKeys: allKeys, command.KeyPairs: {1, -1, 2},
-	command.CountedKeys: {2, 2, 1}, command.OneAndCountedKeys: oneKey, command.ScriptKeys: {3, 3, 1},
+	command.CountedKeys: {2, 2, 1}, command.OneAndCountedKeys: oneKey, command.ScriptKeys: {3, 3, 1}, command.UsageKey: {2, 2, 1},
 }
 
 func keyCommands() (table []handler) {

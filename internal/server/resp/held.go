@@ -241,7 +241,7 @@ func holdScan(t *turn, c *conn, _ *handler, a args, r *heldRead) [][]byte {
 // holdRead is the holder of CS.READ.
 func holdRead(t *turn, c *conn, _ *handler, a args, r *heldRead) [][]byte {
 	call, options, bad := c.splitCall(a)
-	if bad != nil || !r.takeOptions(c, options, nil) {
+	if bad != nil || call.ReachesFurther() || !r.takeOptions(c, options, nil) { // Nobody should have to wait for a script.
 		return nil
 	}
 	t.holdQuery(c, call, r)

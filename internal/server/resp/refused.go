@@ -24,7 +24,7 @@ var missing = map[string]string{
 	"commands across databases":                  "flushall move swapdb",
 	"HyperLogLogs":                               "pfadd pfcount pfmerge",
 	"geographic commands":                        "geoadd geodist geohash geopos georadius georadiusbymember geosearch geosearchstore",
-	"such command; COMMAND LIST shows what it has": "acl bgrewriteaof bgsave bitfield bitfield_ro bitop debug dump hgetdel lastsave latency lcs memory migrate module " +
+	"such command; COMMAND LIST shows what it has": "acl bgrewriteaof bgsave bitfield bitfield_ro bitop debug dump hgetdel lastsave latency lcs migrate module " +
 		"monitor object psync pubsub randomkey replicaof restore save shutdown slaveof sort sort_ro sync",
 }
 
@@ -72,13 +72,16 @@ func (c *conn) refuseSubcommand(a args) *wire.Refusal {
 	return invalid("unknown subcommand '%.*s' of '%s', or wrong number of arguments", maxQuotedBytes, a[1], keyword(a[0]))
 }
 
-// countIfSplit counts the present command if it is refused for having keys in several shards. In a transaction, that counts as "multi".
-func (c *conn) countIfSplit(bad *wire.Refusal) {
-	switch {
-	case bad != errCrossShard:
-	case c.queuing:
-		c.server.refused.count("multi")
-	default:
-		c.server.refused.count(keyword(c.parser.args[0]))
+// countUnfit counts a command whose keys are in several shards, or that passes a limit. In a transaction, that counts as "multi".
+func (c *conn) countUnfit(bad *wire.Refusal) {
+	if bad != errCrossShard && bad.Code != wire.TooLarge {
+		return
 	}
+	name := "other"
+	if c.queuing {
+		name = "multi"
+	} else if a := c.parser.args; len(a) > 0 && lookUp(a[0]) != nil {
+		name = keyword(a[0])
+	}
+	c.server.refused.count(name)
 }

@@ -82,6 +82,8 @@ var databasePlays = map[string]string{
 		SELECT @ => +OK
 		HSET ` + strings.Repeat("k", shard.MaxKeyBytes) + ` f ` + strings.Repeat("v", 2000) + ` => :1
 		HSTRLEN ` + strings.Repeat("k", shard.MaxKeyBytes) + ` f => :2000
+		MEMORY USAGE ` + strings.Repeat("k", shard.MaxKeyBytes) + ` => :41...
+		MEMORY USAGE none => $-1
 		GET ` + strings.Repeat("k", shard.MaxKeyBytes+1) + ` => -TOOLARGE a key has 1025 bytes...`,
 }
 
@@ -186,8 +188,9 @@ func TestATokensRightsHoldInADatabase(t *testing.T) {
 
 func TestWhatIsRefusedIsCountedUnderFewNames(t *testing.T) {
 	c := newFake().connect(t)
-	c.pipeline("LPUSH l 1", "lpush l 2", "hunter2", "hunter3", "CLIENT TRACKING on", "CLIENT hunter2", "MSET a 1 b 2", "MULTI", "GET a", "GET b", "EXEC", "KEYS *", "PSUBSCRIBE *")
-	want := "'# Refused|refused_client:1|refused_client|tracking:1|refused_keys:1|refused_lpush:2|refused_mset:1|refused_multi:1|refused_other:2|refused_psubscribe:1|'"
+	c.pipeline("LPUSH l 1", "lpush l 2", "hunter2", "hunter3", "CLIENT TRACKING on", "CLIENT hunter2", "MSET a 1 b 2", "MULTI", "GET a", "GET b", "EXEC", "KEYS *", "PSUBSCRIBE *",
+		"MGET"+strings.Repeat(" k", shard.MaxBatchKeys+1))
+	want := "'# Refused|refused_client:1|refused_client|tracking:1|refused_keys:1|refused_lpush:2|refused_mget:1|refused_mset:1|refused_multi:1|refused_other:2|refused_psubscribe:1|'"
 	if got := strings.ReplaceAll(c.do("INFO refused"), "\r\n", "|"); got != want {
 		t.Errorf("got %s", got)
 	}
