@@ -294,3 +294,11 @@ It keeps both. In the flood no write ended as `UNKNOWN`, and after the restarts 
 - 83% of the confirmed writes were in time in the flood, and 90% were wanted. For 12 s after it, as few as 85% of a second's reads were in time, with 688 reattaches in all. That was not traced.
 - The last shard confirmed its first write 10 to 12 s after a restart, although the sync set was whole after 6.5 to 7.8 s.
 - After the second and third restart, the generator of us-east was 7 to 9 s late, and its host took 55% of its time. So only 70 to 85% of all requests were in time. The other five had 99.999% of their reads in time from 16 s on.
+
+## Questions: roles by load, and cheaper nodes
+
+The last runs were short of processor time, on uneven machines. Batches are now 2 ms apart, followers serve on one loop, and the planner moves roles off contended hosts. One machine has no stolen time and no real packets.
+
+1. On the same machines, how much less busy are the servers in calm than with d6edce03, and how near are lag and writes to the plain pings?
+2. Do roles leave the hosts that lose the most time, and then stay, also through floods and losses of power?
+3. Are the three rows on faults and floods now met?
