@@ -25,7 +25,7 @@ spec:
     metadata:
       labels: {app: cascade-gateway}
     spec:
-      terminationGracePeriodSeconds: 40
+      terminationGracePeriodSeconds: 20
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext:

@@ -32,7 +32,7 @@ spec:
     metadata:
       labels: {app: cascade-node}
     spec:
-      terminationGracePeriodSeconds: 40
+      terminationGracePeriodSeconds: 20
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext:

@@ -24,6 +24,8 @@ Each was stopped three times just after a write of 2 KB, on five nodes. In the s
 A large write that comes during the wait can only be run, which needs a wait of its own, or be cut, or be refused. The three rows are those choices.
 The first attempt helps only a node that gets less than about one large write a second, and can take a stop to over 3 s, where the manual promises about two. The second fails clients that have another server to go to, for the sake of those that the restart will refuse anyway. Neither was kept.
 
-**Longer stops.** Release `c8817e44` promised about 2 s, and up to 8 s more for slow commands. For the same reason as above, a server now waits up to 5 s for a pipeline that keeps arriving, and up to 28 s for a writer that [still reads its replies](planned-stop-cuts-a-steady-reader.md). A node also spends up to 2.5 s on [sending cluster clients away](planned-stop-swaps-cluster-writes.md). Only the shortest wait has a marked test.
+**Longer stops.** For the same reason as above, a server waited up to 5 s for a pipeline that kept arriving, and up to 28 s for a writer that [still read its replies](planned-stop-cuts-a-steady-reader.md), after a node's 2 s for its roles.
+Docker kills after 10 s, and a kill also loses the record of a clean stop. So all those waits now share one deadline, 7 s after the signal. New writes are refused from 2.5 s before it at the latest, and commands are given up 1.5 s before it, so that their replies can leave.
+The price is that a writer with more replies than it can read in that time is cut, and redis-py then sends its pipeline again, as after a crash. `TestAStopEndsByItsDeadline` covers that part. Only the wait of 1.5 s is still open.
 
 **Test.** `TestAStopDoesNotWaitForAClientThatHasItsReply`, which is expected to fail.

@@ -14,4 +14,4 @@ The files in `deploy` allowed 30 s for the longest stop, of which a gateway spen
 
 **Cost.** macOS does not tell that time, so a writer that has stopped reading gets all of the overtime there.
 
-**Test.** `TestAWriterCountsAsTakingRepliesInTheMiddleOfOneWrite`.
+**Since then** a stop has [one deadline](large-write-prolongs-a-stop.md), and the overtime and its test are gone. Such a writer is cut after 7 s.
