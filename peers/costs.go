@@ -121,6 +121,8 @@ type costed interface {
 	dial(ctx context.Context, w way, g *ledger) (asker, error)
 	// dialWriter returns a Redis connection for writes. In Cascade it is not to a process that the readers talk to.
 	dialWriter() (*respConn, error)
+	// checkRole returns an error if the server that the clients talk to has got other work than it began with.
+	checkRole(ctx context.Context) error
 	// pids returns the process that the clients talk to, and all others.
 	pids(w way) (server int, others []int)
 }
@@ -231,6 +233,9 @@ func (l *lab) cost(ctx context.Context, system costed, r reading, run int) (resu
 	}
 	found[readsPerSecond], found[readP50], found[readP99] = sum.PerSecond, float64(sum.Latency.P50), float64(sum.Latency.P99)
 	outcome := result{Case: caseCosts + " " + r.String(), Run: run, Figures: found, Wrong: g.verdict()}
+	if err := system.checkRole(ctx); err != nil {
+		outcome.Failure = err.Error()
+	}
 	if sum.Failed > 0 {
 		outcome.Failure = fmt.Sprintf("%d reads failed: %v", sum.Failed, failure)
 	}

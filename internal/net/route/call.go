@@ -36,6 +36,8 @@ type Plan struct {
 	Audience Audience
 	// Single says that a read is all that its caller submits before it waits. Submit may then send it itself.
 	Single bool
+	// FurtherCallers is how many more callers share a read. They show whether holding it back slows its callers.
+	FurtherCallers int
 	// Relayed says that the caller is another router, which stops listening at the same deadline. A call
 	// that has met a refusal then ends a little sooner, so that the other learns of it.
 	Relayed bool

@@ -80,7 +80,8 @@ func (t *Turn) Ask() { t.node.AskForSighting(t.arrival) }
 
 // Warm must come before Find, best for about state.WarmProbes at a time. Each probe's shard must exist.
 func (t *Turn) Warm(probes []state.Probe) {
-	for i := range probes {
+	busy := t.kept >= len(t.noted) // It has then noted most shards, and has those notes at hand.
+	for i := 0; i < len(probes) && !busy; i++ {
 		t.node.WarmProof(probes[i].Shard)
 		prefetch.Object(&t.noted[probes[i].Shard])
 	}

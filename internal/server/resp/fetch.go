@@ -76,6 +76,7 @@ type part struct {
 	earlier *part // Of the same shard.
 	request wire.Request
 	call    wire.CallID
+	reads   int // That share it.
 
 	ended    atomic.Bool
 	served   bool
@@ -123,7 +124,7 @@ func (t *turn) fetchAll() {
 	f.room.Store(int64(room))
 	f.open.Store(int32(len(f.parts)))
 	for _, p := range f.parts {
-		p.call = router.Submit(&p.request, route.Plan{Timeout: fetchTimeout}, p)
+		p.call = router.Submit(&p.request, route.Plan{Timeout: fetchTimeout, FurtherCallers: p.reads - 1}, p)
 	}
 	t.wait(t.awaitParts)
 	for i := range t.members {
@@ -153,6 +154,7 @@ func (t *turn) plan(m *member, r *heldRead) {
 		if s.row == len(s.request.Keys) {
 			r.addTo(&s.request, keys[:step])
 		}
+		s.reads++
 		s.request.After, s.request.MaxAge = max(s.request.After, after), min(s.request.MaxAge, maxAge)
 		for i := range step {
 			f.slots = append(f.slots, slot{s.part, s.row + i})
@@ -196,7 +198,7 @@ func (f *fetch) reset() {
 	const keptPartBytes = 64 << 10
 	for _, p := range f.parts {
 		req := &p.request
-		f.latest[req.Shard], p.earlier, p.served = nil, nil, false
+		f.latest[req.Shard], p.earlier, p.served, p.reads = nil, nil, false, 0
 		req.Keys, req.Queries, req.Range = emptied(req.Keys), emptied(req.Queries), shard.Range{}
 		p.rows, p.bytes = p.rows[:0], p.bytes[:0]
 		if cap(p.bytes) > keptPartBytes {
