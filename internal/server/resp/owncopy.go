@@ -134,7 +134,8 @@ func (t *turn) readOwnCopy() {
 		t.judge()
 	}
 	for i := 0; i < len(t.members) && o.sighted && !t.linearizable; i++ {
-		t.members[i].sighted = t.arrival
+		m := &t.members[i]
+		m.sighted, m.sightedAge = t.arrival, m.view.maxAge
 	}
 }
 

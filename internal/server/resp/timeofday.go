@@ -66,5 +66,5 @@ func (c *conn) awaitSighting() {
 	}
 	c.turn.End()
 	c.await(func() { await(c.server.ctx, c.view.arrival) })
-	c.sighted = c.view.arrival
+	c.sighted, c.sightedAge = c.view.arrival, c.view.maxAge
 }

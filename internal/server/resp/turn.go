@@ -7,6 +7,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/admit"
 	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 // A turn answers the reads at the start of some connections' input together. They share a ping (R6) or a round of
@@ -304,6 +305,10 @@ func (m *member) takeAnswered() {
 func (c *conn) answerHeld() bool {
 	t := c.server.takeTurn(true)
 	defer t.end()
+	if c.maySpareSighting() {
+		defer c.stamp()
+		c.view.arrival, c.view.maxAge = c.sighted, c.sightedAge
+	}
 	if !t.hold(c, c.keysToHold()) {
 		return false
 	}
@@ -323,4 +328,11 @@ func (c *conn) answerHeld() bool {
 	}
 	c.endCommand()
 	return m.answered > 0
+}
+
+// maySpareSighting reports that the connection has been stamped since it last had a ping, as after a write, although that ping
+// came after all of this batch, and is still recent.
+func (c *conn) maySpareSighting() bool {
+	ofBatch := c.presence.batchAt <= c.sighted && c.sighted < c.view.arrival
+	return ofBatch && c.view.resumed == nil && clock.Now().Sub(c.sighted) < restampAfter
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -71,4 +72,21 @@ func TestATurnTakesBackOnlyItsOwnReplies(t *testing.T) {
 	close(sent)
 	c.expect("the second", c.receive(), "'1'")
 	c.play("PING => +PONG")
+}
+
+func TestTheReadsAroundAQuickWriteShareAPing(t *testing.T) {
+	f := newFake()
+	var arrivals []shard.Instant
+	_, addr := f.serve(t, Options{ReadOnly: true, AwaitSighting: func(_ context.Context, arrival shard.Instant) bool {
+		f.locked(func() { arrivals = append(arrivals, arrival) })
+		return true
+	}})
+	began := clock.Now()
+	dial(t, addr).playAtOnce("GET a => $-1\nSET a 1 => +OK\nGET a => '1'")
+	quick := clock.Now().Sub(began) < restampAfter
+	f.locked(func() {
+		if quick && len(arrivals) != 1 {
+			t.Errorf("they waited for %d pings", len(arrivals))
+		}
+	})
 }
