@@ -234,7 +234,7 @@ func TestAReadThatWasOvertakenIsRepeated(t *testing.T) {
 }
 
 func TestAReadSharesNoRoundAcrossAnotherCommand(t *testing.T) {
-	for _, between := range []string{"SET c 1", "CS.GET c AFTER 0", "CS.MGET 2 c d AFTER 0", "PING", "READONLY\r\nGET c\r\nREADWRITE"} {
+	for _, between := range []string{"SET c 1", "DEL c d", "CS.GET c AFTER 0", "CS.MGET 2 c d AFTER 0", "PING", "READONLY\r\nGET c\r\nREADWRITE"} {
 		if _, rounds := countRounds(t, newFake(), false, nil, "MGET a b", between, "MGET a b"); rounds != 2 {
 			t.Errorf("the reads around %s had %d rounds", between, rounds)
 		}

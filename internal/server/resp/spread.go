@@ -205,6 +205,7 @@ func (c *conn) startSpreadDelete(ops []shard.Op) {
 	}
 	if c.order == acrossShards {
 		c.settle()
+		c.shared.end()
 		defer c.settle()
 	}
 	c.push(&ticket{jobs: jobs, reply: func(o *output) { replyDeleted(o, jobs) }})
