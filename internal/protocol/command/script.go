@@ -143,11 +143,25 @@ func (s *Script) Now() shard.WallTime {
 	return s.now
 }
 
+// Parts of errors, by which EndedByLack knows them.
+const (
+	unknownInScript = "Unknown command called from script"
+	inOtherShard    = "in another shard than"
+	withoutShard    = "the script has declared no key, so it has no shard"
+)
+
 var (
-	errNotInScript = invalid("Unknown command called from script")
+	errNotInScript = invalid(unknownInScript)
 	errScriptArity = invalid("Wrong number of args calling command from script")
 	errScriptReads = invalid("Write commands are not allowed from read-only scripts.")
 )
+
+// EndedByLack reports that a script's reply is the error of a call that Redis may have run: of a command that Cascade
+// lacks, or on a key outside the script's shard.
+func EndedByLack(reply []byte) bool {
+	holds := func(text string) bool { return bytes.Contains(reply, []byte(text)) }
+	return len(reply) > 0 && reply[0] == '-' && (holds(unknownInScript) || holds(inOtherShard) || holds(withoutShard))
+}
 
 // MayCall says whether the script has the right to a command.
 func (s *Script) MayCall(name []byte) (allowed, known bool) {
@@ -221,11 +235,11 @@ func (s *Script) admitKey(c *Command, key []byte) *wire.Refusal {
 	case shard.Reserved(key):
 		return wire.ErrReserved
 	case len(s.Keys) == 0 && s.database == 0 && shards > 1:
-		return invalid("the script has declared no key, so it has no shard in which to find %.*q; pass its keys in KEYS", MaxQuotedBytes, key)
+		return invalid(withoutShard+" in which to find %.*q; pass its keys in KEYS", MaxQuotedBytes, key)
 	case shard.Of(key, shards) != shard.Of(s.home, shards) && s.database != 0:
-		return invalid("the channel %.*q is in another shard than this database; publish outside the script", MaxQuotedBytes, key)
+		return invalid("the channel %.*q is "+inOtherShard+" this database; publish outside the script", MaxQuotedBytes, key)
 	case shard.Of(key, shards) != shard.Of(s.home, shards):
-		return invalid("the script's keys are in another shard than %.*q; give them all a common {tag}, or SELECT a numbered database", MaxQuotedBytes, key)
+		return invalid("the script's keys are "+inOtherShard+" %.*q; give them all a common {tag}, or SELECT a numbered database", MaxQuotedBytes, key)
 	case !c.Has(namesChannel):
 		s.runner.Scripting.Guard.Reach(key)
 	}

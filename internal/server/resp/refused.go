@@ -44,6 +44,13 @@ func (r *refusals) count(name string) {
 	r.counts[name]++
 }
 
+// countScript counts as "eval" a script whose reply shows that one of its calls was refused.
+func (r *refusals) countScript(reply []byte) {
+	if command.EndedByLack(reply) {
+		r.count("eval")
+	}
+}
+
 // Refused returns how often the server has refused each command for what Cascade lacks. Unknown names count as "other".
 func (s *Server) Refused() map[string]uint64 {
 	s.refused.mu.Lock()

@@ -78,6 +78,10 @@ func (f scriptForm) plan(c *conn, a args) (step, *wire.Refusal) {
 		known.add(a[1])
 	}
 	s := c.commandStep(call)
+	s.reply = c.server.replyScript
+	if call.Has(command.Reads) {
+		s.reply = c.server.replyReadingScript
+	}
 	s.anywhere = call.NamesNoKey() && c.database == 0
 	if f.byDigest {
 		s.sourceBytes = len(a[1])
@@ -87,6 +91,16 @@ func (f scriptForm) plan(c *conn, a args) (step, *wire.Refusal) {
 		s.ops[0].Number = shard.LoneScript
 	}
 	return s, nil
+}
+
+func (s *Server) replyScript(o *output, r *result) {
+	s.refused.countScript(r.replyOf(0))
+	replyCommand(o, r)
+}
+
+func (s *Server) replyReadingScript(o *output, r *result) {
+	s.refused.countScript(r.rows[0].Value)
+	replyQuery(o, r)
 }
 
 var evalRow, evalReadOnlyRow *command.Command

@@ -195,3 +195,17 @@ func TestWhatIsRefusedIsCountedUnderFewNames(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestAScriptThatEndsWithARefusalIsCounted(t *testing.T) {
+	_, addr := newFake().serve(t, Options{Level: func() shard.Level { return shard.Level5 }})
+	c := dial(t, addr)
+	c.play(`
+		EVAL "return redis.call('rpush',KEYS[1],1)" 1 l  => -ERR Unknown command called from script...
+		EVAL_RO "return redis.call('get','{b}')" 1 {a}   => -ERR the script's keys are in another shard...
+		EVAL "return redis.call('get','k')" 0            => -ERR the script has declared no key...
+		EVAL "error('its own')" 0                        => -ERR ...
+		EVAL "return 'in another shard than'" 0          => 'in another shard than'`)
+	if got := strings.ReplaceAll(c.do("INFO refused"), "\r\n", "|"); got != "'# Refused|refused_eval:3|refused_other:0|'" {
+		t.Errorf("got %s", got)
+	}
+}
