@@ -17,7 +17,7 @@ Three nodes shared three processors with their clients, on a busy machine. One R
 | `ZUNIONSTORE` that stores 30,000 members | 89 and 86 ms | 59 and 57 ms | 1,819 and 133 | 2,200 and 223 |
 
 The heavy command itself ran about twice as often in the first row, since it is no longer evaluated twice.
-**The second row is a miss.** What is left is mostly the applying of 60,000 effects, which every copy does under its lock, and which readers must see whole or not at all.
+**The second row was a miss.** What was left was mostly the applying of 60,000 effects, which has since [left the lock too](applying-beside-the-steps.md).
 
 Plain `SET` took 96 µs of the nodes' processor time before and 95 µs after, as the means of twelve alternating or simultaneous runs. Single runs lay between 73 and 112, so a difference of a few percent would not have shown.
 `BenchmarkColdConditionalWrites` and `BenchmarkCrowdOfColdWriters` gave the same rates and latencies as before, within their noise.
