@@ -44,6 +44,12 @@ const (
 	// A mark ends once the host has been below clearFactor times the usual contention for clearAfter.
 	clearFactor = 1.5
 	clearAfter  = 5 * time.Minute
+	// clearSoonAfter takes its place while more than one in fewMarked of a region's hosts are marked. Brief spells
+	// on many hosts would otherwise add up, and leave the reads to too few.
+	clearSoonAfter = 30 * time.Second
+	fewMarked      = 4
+	// Every node and client takes each new layout, so changes that move no seat are gathered for changeEvery.
+	changeEvery = 10 * time.Second
 )
 
 // ProcessorUse is how a node has lately fared on its processors.
@@ -122,14 +128,16 @@ func spreadsOf(uses map[shard.NodeID]ProcessorUse, nodes []Node, pools map[strin
 // Gauge decides which hosts are contended. The zero value is ready for use. A new one keeps the layout's marks,
 // so the loss of a planner only delays the next change.
 type Gauge struct {
-	now      time.Duration // Since the first review.
-	hosts    map[string]*hostRecord
-	movedAt  map[GroupID]time.Duration // When a host with one of the group's seats was last marked.
-	doubtful map[shard.NodeID]bool
+	now        time.Duration // Since the first review.
+	nextChange time.Duration
+	hosts      map[string]*hostRecord
+	movedAt    map[GroupID]time.Duration // When a host with one of the group's seats was last marked.
+	doubtful   map[shard.NodeID]bool
 }
 
 // hostRecord is what a Gauge knows of one host.
 type hostRecord struct {
+	region   shard.Region
 	use      ProcessorUse // Of its most contended processors.
 	usual    Contention   // In its region.
 	own      bool         // The nodes' own work may be the cause.
@@ -154,24 +162,46 @@ func (g *Gauge) Review(l *Layout, uses map[shard.NodeID]ProcessorUse, elapsed ti
 	g.measure(l, uses)
 	// Nodes that are starting or overwhelmed give no readings, so their work would pass for other programs'.
 	troubled := l.troubled(func(n shard.NodeID) bool { _, known := uses[n]; return !known })
-	marks := map[string]bool{}
+	marks, holds := map[string]bool{}, g.holdTimes(l)
 	for host, h := range g.hosts {
 		if h.use.contention() >= clearFactor*h.usual || !l.ContendedHosts[host] {
 			h.calmFrom = g.now
 		}
 		h.own = troubled || h.use.mostlyOwn()
 		h.weighEvidence(elapsed)
-		stays := l.ContendedHosts[host] && g.now-h.calmFrom < clearAfter
+		stays := l.ContendedHosts[host] && g.now-h.calmFrom < holds[h.region]
 		if stays || h.evidence >= 1 && g.mayMark(l, host) {
 			marks[host] = true
 		}
 	}
-	g.noteMoves(l, marks)
-	g.noteDoubts(l, uses, marks)
 	if l.Level < shard.Level5 {
 		return nil
 	}
+	g.noteDoubts(l, uses, marks)
+	if maps.Equal(marks, l.ContendedHosts) || !g.noteMoves(l, marks) && g.now < g.nextChange {
+		return l.ContendedHosts
+	}
+	g.nextChange = g.now + changeEvery
 	return marks
+}
+
+// holdTimes returns how long a mark outlasts its cause in each region.
+func (g *Gauge) holdTimes(l *Layout) map[shard.Region]time.Duration {
+	hosts, marked := map[shard.Region]int{}, map[shard.Region]int{}
+	for host, h := range g.hosts {
+		hosts[h.region]++
+		if l.ContendedHosts[host] {
+			marked[h.region]++
+		}
+	}
+	holds := map[shard.Region]time.Duration{}
+	for region, count := range hosts {
+		holds[region] = clearAfter
+		if fewMarked*marked[region] > count {
+			holds[region] = clearSoonAfter
+		}
+	}
+	return holds
 }
 
 // measure gives each of the layout's hosts a record with its newest figures. Those of a silent host are zero.
@@ -182,7 +212,7 @@ func (g *Gauge) measure(l *Layout, uses map[shard.NodeID]ProcessorUse) {
 	for _, n := range l.Nodes {
 		h := hosts[n.Host]
 		if h == nil {
-			h = &hostRecord{usual: leastUsual, calmFrom: g.now}
+			h = &hostRecord{region: n.Region, usual: leastUsual, calmFrom: g.now}
 			if old := g.hosts[n.Host]; old != nil {
 				h.evidence, h.calmFrom = old.evidence, old.calmFrom
 			}
@@ -215,19 +245,17 @@ func (g *Gauge) mayMark(l *Layout, host string) bool {
 	})
 }
 
-// noteMoves finds the groups whose seats some new marks will move.
-func (g *Gauge) noteMoves(l *Layout, marks map[string]bool) {
-	if maps.Equal(marks, l.ContendedHosts) {
-		return
-	}
+// noteMoves finds the groups whose seats some new marks will move, and reports whether there are any.
+func (g *Gauge) noteMoves(l *Layout, marks map[string]bool) (found bool) {
 	if g.movedAt == nil {
 		g.movedAt = map[GroupID]time.Duration{}
 	}
 	for _, home := range l.Homes {
 		if slices.ContainsFunc(home.Members, func(n shard.NodeID) bool { return marks[l.HostOf(n)] && !l.Contended(n) }) {
-			g.movedAt[home.Group] = g.now
+			g.movedAt[home.Group], found = g.now, true
 		}
 	}
+	return found
 }
 
 // noteDoubts finds the nodes of unmarked hosts against which there is evidence, and those beside a node whose own

@@ -203,3 +203,17 @@ func TestGroupsThatShareHostsDoNotAllFleeToTheEmptiest(t *testing.T) {
 		t.Errorf("the hosts have these seats: %v", seats)
 	}
 }
+
+func TestBriefSpellsOnManyHostsLeaveMostUnmarkedAndMakeFewLayouts(t *testing.T) {
+	const hosts = 60
+	g := &gauged{model: newModel(t, Spec{Shards: 1, Followers: hosts - shard.FullSet}, zoned(hosts, hosts, 1, 0))}
+	for host := 10; host < hosts; host++ {
+		g.pass(3*time.Second, only(fmt.Sprint("h", host), starvedUse, usualUse))
+		if marked := len(g.layout.ContendedHosts); marked > hosts/3 {
+			t.Fatalf("%d hosts are marked", marked)
+		}
+	}
+	if g.layout.Version > 20 {
+		t.Errorf("150 s made %d layouts", g.layout.Version)
+	}
+}

@@ -79,8 +79,11 @@ func (l *Layout) reseat(facts Facts) {
 	gone := func(n shard.NodeID) bool { return absent(facts, n) }
 	for _, set := range slices.Concat(groups...) {
 		seated := set.Members
-		pressed := func(id shard.ID) bool { return l.pressed(id, facts.Members(id)) }
-		// A node that has to go cannot wait for an absent one to take its seat.
+		pressed := func(id shard.ID) bool {
+			members := facts.Members(id)
+			return l.pressed(id, members) || slices.ContainsFunc(members, l.Contended)
+		}
+		// A node that has to go, or whose host is contended, cannot wait for an absent one to take its seat.
 		urgent := slices.ContainsFunc(seated, gone) && slices.ContainsFunc(set.shards, pressed)
 		if urgent {
 			seated = slices.DeleteFunc(slices.Clone(seated), gone)

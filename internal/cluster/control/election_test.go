@@ -3,10 +3,16 @@ package control
 import (
 	"testing"
 	"time"
+
+	"github.com/cascade-kv/cascade/internal/lab/fair"
 )
 
 func TestASwapThatWaitsOutAnElectionNeedsNoRepeat(t *testing.T) {
 	t.Parallel()
+	fair.RunShared(t, swapInAnElection)
+}
+
+func swapInAnElection(t *testing.T) {
 	s := planTrio(t)
 	for i := range s.members {
 		s.members[i].estimateEvery = time.Hour
@@ -21,6 +27,6 @@ func TestASwapThatWaitsOutAnElectionNeedsNoRepeat(t *testing.T) {
 	s.crashed[leader].Store(true)
 	s.servers[leader].Load().HardStop()
 	if to, err := c.SwapConfigs(t.Context(), last, successors(from, pair...)); err != nil || to[0].Epoch != from[0].Epoch+1 {
-		t.Errorf("got %v, %v", to, err)
+		fair.Timed(t).Errorf("got %v, %v", to, err)
 	}
 }

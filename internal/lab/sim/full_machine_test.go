@@ -48,6 +48,18 @@ func TestAShardWithNoFollowerLeavesTwoFullMachines(t *testing.T) {
 	`)
 }
 
+func TestAStandInLeavesAFullMachineWhileThePlannedMemberIsDown(t *testing.T) {
+	tell(t, `
+		cluster nodes=7
+		planner
+		load 50ms
+		kill c
+		within 2s f4.member=yes size=3
+		contend f4 8
+		within 8s f4.member=no size=3 writable=yes
+	`)
+}
+
 func TestAPrimaryStaysWhereNoMachineIsMuchEmptier(t *testing.T) {
 	tell(t, `
 		cluster
