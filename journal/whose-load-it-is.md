@@ -1,5 +1,7 @@
 # Whose load makes a primary late
 
+The rule that this entry chose has been [replaced by one in the planner](roles-by-load.md), which uses the same count of waits.
+
 ## The problem
 
 A primary that is late because of a burst should stay, since the burst would follow its shards. One that is late because its neighbours have taken the processors should leave at once. [Lateness looks the same in both](busy-members.md#handing-over), so both waited 40 s, and [the second shed most of its writes meanwhile](bugs/two-starved-members.md).

@@ -96,7 +96,7 @@ func pooled(uses map[shard.NodeID]ProcessorUse, nodes []Node) map[string]Process
 	return pools
 }
 
-// spread is the contention of each set of processors in a region, in order.
+// spread is the contention of each set of processors in a region, in order. A region with one or two takes the whole cluster's.
 type spread []Contention
 
 // usualBeside returns what to compare a host with. That is just below the middle, so that two starved hosts of three stand out.
@@ -118,11 +118,34 @@ func spreadsOf(uses map[shard.NodeID]ProcessorUse, nodes []Node, pools map[strin
 			regions[n.Region][use.Processors] = pools[use.Processors].contention()
 		}
 	}
+	var all spread
+	for _, pool := range pools {
+		all = append(all, pool.contention())
+	}
+	slices.Sort(all)
 	spreads := map[shard.Region]spread{}
 	for region, figures := range regions {
 		spreads[region] = slices.Sorted(maps.Values(figures))
+		if len(figures) < shard.FullSet {
+			spreads[region] = all
+		}
 	}
 	return spreads
+}
+
+// starvedFrom is the contention at which a host holds writes up for longer than a trip to another region does.
+const starvedFrom Contention = 10
+
+// awayFromStarved returns the region for a primary that belongs in one, and is now in another or the same.
+// It leaves if all of these nodes there are starved, and stays away for as long as they are contended.
+func (c *chooser) awayFromStarved(group []Node, region, present shard.Region) shard.Region {
+	roomy := slices.DeleteFunc(slices.Clone(group), func(n Node) bool {
+		return c.contended[n.Host] && (n.Region != present || c.contention(n.Host) >= starvedFrom)
+	})
+	if len(roomy) == 0 || c.hostsIn(roomy, region) > 0 {
+		return region
+	}
+	return c.refuge(roomy, region, present)
 }
 
 // Gauge decides which hosts are contended. The zero value is ready for use. A new one keeps the layout's marks,
@@ -170,7 +193,7 @@ func (g *Gauge) Review(l *Layout, uses map[shard.NodeID]ProcessorUse, elapsed ti
 		h.own = troubled || h.use.mostlyOwn()
 		h.weighEvidence(elapsed)
 		stays := l.ContendedHosts[host] && g.now-h.calmFrom < holds[h.region]
-		if stays || h.evidence >= 1 && g.mayMark(l, host) {
+		if stays || h.evidence >= 1 && !l.Policy.Paused && g.mayMark(l, host) {
 			marks[host] = true
 		}
 	}

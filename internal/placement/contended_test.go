@@ -217,3 +217,11 @@ func TestBriefSpellsOnManyHostsLeaveMostUnmarkedAndMakeFewLayouts(t *testing.T) 
 		t.Errorf("150 s made %d layouts", g.layout.Version)
 	}
 }
+
+func TestAPausedPlannerMarksNoHost(t *testing.T) {
+	g := newGauged(t)
+	g.order(func(l *Layout) error { l.Policy.Paused = true; return nil })
+	if g.pass(time.Minute, only("h0", starvedUse, usualUse)); len(g.layout.ContendedHosts) > 0 {
+		t.Errorf("the marks are %v", g.layout.ContendedHosts)
+	}
+}

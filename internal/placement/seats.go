@@ -105,6 +105,7 @@ func (l *Layout) reseat(facts Facts) {
 			if region = wanted; !homed || c.hostsIn(nodes, wanted) == 0 {
 				region = c.refuge(nodes, wanted, l.RegionOf(set.Members[0]))
 			}
+			region = c.awayFromStarved(nodes, region, l.RegionOf(set.Members[0]))
 			return nodes, region, c.seat(nodes, region, set.Members)
 		}
 		// One shard is enough to see that nothing is to change, and far cheaper.

@@ -17,4 +17,4 @@ The flooded node is then a saturated secondary, which may be replaced. The test 
 
 **Cost.** None.
 
-**Test.** That test, and `TestAPrimaryLeavesAFullMachineAndReturnsOnceItHasRoom` for the event.
+**Test.** That test.

@@ -13,4 +13,6 @@ That alone moves no shard from a primary that is on time. But a primary there th
 
 **Cost.** A starved node whose threads wander evenly over many idle processors may go unseen, and then hands over after the usual 40 s.
 
-**Test.** `TestOnlyLastingTheftByAHypervisorShowsAsContention`.
+**Since then** [the planner](../roles-by-load.md) has replaced this rule. It charges for the stolen share of all the time, which is small on an idle machine.
+
+**Test.** `TestAnEvenFleetChangesNothing`.

@@ -12,4 +12,6 @@ Status: fixed.
 
 **Cost.** A machine that is really full now gets its shards for a few seconds at each try. One that has room still waits a minute longer than in `c8817e44`.
 
-**Test.** `TestANodeThatKeepsUpGetsItsSeatBackOnAFullMachine`.
+**Since then** [the planner](../roles-by-load.md) has replaced this rule, and a return waits for no measure of the machine. If the job makes the host contended, the plan itself changes.
+
+**Test.** `TestAnEvenFleetChangesNothing` has an idle node beside such a job.

@@ -18,7 +18,9 @@ A machine cannot make its host steal. So six real nodes were tried, with the pri
 | After | The primary, while a compiler shared every node's processors | None. The secondaries' own waits probably explain that, but were not recorded. |
 | After | Every node, or none | None |
 
-**What is left.** Nothing is counted outside Linux, or under a hypervisor that reports no stolen time. A theft of under four fifths does not count by itself, just as a thread's waits count only from four times its work. No real hypervisor has been tried.
+[The planner](../roles-by-load.md) has since taken over both figures, and counts a theft of a third.
+
+**What is left.** Nothing is counted outside Linux, or under a hypervisor that reports no stolen time. No real hypervisor's theft has moved a role yet.
 [The journal](../whose-load-it-is.md) has the signs that were not used.
 
-**Tests.** `TestOnlyLastingTheftByAHypervisorShowsAsContention` covers the stolen time. `TestAPrimaryThatStarvesUnseenSoonHandsOver` is expected to fail. It requires the handover within 45 s.
+**Tests.** `TestAHostThatLosesAThirdOfItsTimeIsMarkedThoughItsThreadsHardlyWait` covers the stolen time. `TestAPrimaryThatStarvesUnseenSoonHandsOver` is expected to fail. It requires the handover within 45 s.

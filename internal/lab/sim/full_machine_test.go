@@ -48,6 +48,21 @@ func TestAShardWithNoFollowerLeavesTwoFullMachines(t *testing.T) {
 	`)
 }
 
+func TestAStarvedPrimaryLeavesARegionThatHasNoOtherHostAndReturns(t *testing.T) {
+	tell(t, `
+		cluster nodes=3 regions=3
+		planner
+		load 200ms
+		starve a 200ms
+		contend a 8
+		within 6s primary!=a writable=yes
+		starve a 0s
+		during 20s primary!=a
+		contend a 0
+		within 100s primary=a
+	`)
+}
+
 func TestAStandInLeavesAFullMachineWhileThePlannedMemberIsDown(t *testing.T) {
 	tell(t, `
 		cluster nodes=7

@@ -23,7 +23,6 @@ type mark struct {
 
 var eventFacts = map[string]replica.EventKind{
 	"took-over": replica.TookOver, "moved": replica.Reattached, "installed": replica.Installed, "alarmed": replica.Alarm,
-	"shed-load": replica.ShedLoad,
 }
 
 func (s *story) mark() {

@@ -1,0 +1,57 @@
+# Placing roles by the hosts' load
+
+## The problem
+
+On [24 real machines](where-the-time-goes.md) a write waited six times as long as the network needed, and the primary sat on the host that lost a third of its time to other tenants. At [full size](full-size.md), three starved primaries shed 2% of all writes.
+The planner did not look at load. The members [compared their machines](whose-load-it-is.md) by themselves, and that had three faults.
+
+- A primary left only at three times a secondary's waits. Beside twelve spinning processes it had about 14, and a member of an evenly full machine 5 or 6, so the rule sat at its edge.
+- The plan later put the primary back.
+- Forwarders and parents stayed on the starved machine, and writes went on waiting for them.
+
+## The test
+
+One group of 45 nodes in two emulated regions runs on three pairs of processors, with TLS. It takes the Murmur mix at 4,200 writes and 70,000 reads a second, which keeps the pairs about 90% busy. Twelve processes then spin on the primary's pair.
+
+## The signal
+
+| Option | What it showed | Verdict |
+|---|---|---|
+| Each node's own waits for each second that it runs | A primary waits longer than a leaf on the same processors, so an even machine looks uneven. | Pooled instead, over the nodes that have the same kernel and affinity mask. |
+| The pool's waits alone | 13 to 15 beside the spinners, and 4 to 7 on the other pairs. In one run of three, nothing was marked in 28 s. | Too near the bar of 2. |
+| The kernel's pressure figure, or its waits by processor | The first ignores an affinity mask, and both count the waits of jobs of the lowest priority. | Not built. |
+| **The pool's waits, divided by the share of the processors that others leave** | 30 to 42, against 2 to 9. Others took 0.55 to 0.68 of the starved pair, and 0.0 to 0.27 of the rest. | Chosen. |
+| Stolen time only as part of that share | A lone node on a host that loses a third hardly queues, so it stays under 1. | It is also charged by itself, at 6 times its share. |
+
+The weight of stolen time is a judgement. By the rig's table, its primary's host comes to about 14 and the median to 3.5. A machine cannot make its hypervisor steal, so only made-up readings have tested that part.
+
+## The rule
+
+The layout holds only a set of marked hosts. Figures would make a new layout every second, and clients need the same answer as the planner, so that they agree on forwarders.
+One count of evidence decides both the emergency and the lasting case. It rises with the excess over twice the region's median, and falls at the same pace below it.
+
+| Danger | Answer |
+|---|---|
+| A flood or a recovery follows the primary. | Where other programs take under a quarter of the host, or a tenth of the nodes are silent, the evidence rises thirty times as slowly, and a group's seats move once in ten minutes at most. |
+| A relieved host looks idle, and gets its roles back. | The plan itself changes, and nothing brings a seat back. Only reads and forwarders return, after five calm minutes. |
+| 47 groups flee to one host. | A host's cost is its contention times its roles, which rise with each choice. |
+| Brief spells add up until most hosts are marked. | Above a quarter of a region, a mark outlasts its cause by only 30 s. Changes that move no seat are gathered for 10 s. |
+| A sweep of 3,000 nodes takes 30 s. | The planner asks the primaries every second, and a suspect host's nodes too. Asking every member would have tripled its connections. |
+
+## Wrong guesses
+
+I first compared every host with the least contended of three. After the seats had moved, the two healthy pairs stood at 6.0 and 2.3, only because one had the primary. So a host's own work is compared with the figure just above the middle.
+
+I replaced the members' test for a fuller machine by "the member is busy and the primary is not". A story of one stall then evicted a healthy secondary, so that test is simply gone.
+
+The first version never took a primary out of its region, which left a group with one host there worse off than before. It also moved the seats of a benchmark that gives one follower a core to itself, so a pause now stops new marks.
+
+## What was not merged
+
+The aim was one rule for all slow and busy members. The members' comparison of machines is gone, with its message, its handover after 3 s, its wait before a return, and its order of recruits.
+The verdicts on disks, on links that lose packets, and on a primary that is busy for 40 s remain, in about 700 lines. The host's figure cannot see any of their causes, and they must act without a planner's sweep.
+
+## The price
+
+A starved secondary of a large fleet is found by the sweep, in up to 30 s, unless it is slow enough to be evicted first. Below feature level 5 only the rule of 40 s is left.
+Swapping a head detaches its children once, and some are fed by a member for the next 5 s.
