@@ -18,7 +18,7 @@ One group of 45 nodes in two emulated regions runs on three pairs of processors,
 | Option | What it showed | Verdict |
 |---|---|---|
 | Each node's own waits for each second that it runs | A primary waits longer than a leaf on the same processors, so an even machine looks uneven. | Pooled instead, over the nodes that have the same kernel and affinity mask. |
-| The pool's waits alone | 13 to 15 beside the spinners, and 4 to 7 on the other pairs. In one run of three, nothing was marked in 28 s. | Too near the bar of 2. |
+| The pool's waits alone | 13 to 15 beside the spinners, and 4 to 7 on the other pairs. In one run of two, nothing was marked in 28 s. | Too near the bar of 2. |
 | The kernel's pressure figure, or its waits by processor | The first ignores an affinity mask, and both count the waits of jobs of the lowest priority. | Not built. |
 | **The pool's waits, divided by the share of the processors that others leave** | 30 to 42, against 2 to 9. Others took 0.55 to 0.68 of the starved pair, and 0.0 to 0.27 of the rest. | Chosen. |
 | Stolen time only as part of that share | A lone node on a host that loses a third hardly queues, so it stays under 1. | It is also charged by itself, at 6 times its share. |

@@ -32,7 +32,7 @@ I had also written a rule not to wait for a silent member's zone, and took it ou
 | Zones only, 12 losses | 0.6 to 1.6 in eight, and 2.4 to 2.6 in four |
 | A swap goes on after an election, 15 losses | 0.8 to 1.9 in fourteen, and 2.2 in one |
 
-The long gaps all had the control leader in the lost zone. The swap waited out the election at a member's roll call, and was then refused because the leader had changed. Its caller had also sent it to the frozen member, and waited for that until its next repeat, 0.45 to 0.9 s later.
+The two long gaps that were traced had the control leader in the lost zone. The swap waited out the election at a member's roll call, and was then refused because the leader had changed. Its caller had also sent it to the frozen member, and waited for that until its next repeat, 0.45 to 0.9 s later.
 The member now calls the roll again.
 
 In the gap of 2.2 s, the sync set was whole after 1.1 s. A client's search tries one way every 1.5 s, and its first can be in the lost zone once the forwarders between have been recruited. In virtual time that case took 2.8 s, and under 1.5 s once another zone came first.
