@@ -41,7 +41,7 @@ func BenchmarkDoubling(b *testing.B) {
 	})
 }
 
-// BenchmarkRegionDoubling has two groups in two regions, and doubles their followers in the region that the load comes from.
+// BenchmarkRegionDoubling has two groups in two regions, and doubles their followers in one.
 func BenchmarkRegionDoubling(b *testing.B) {
 	const nodes, doubled = 18, 6
 	c := devclustertest.Start(b, devcluster.Options{Nodes: nodes, Followers: nodes/2 - shard.FullSet, Regions: 2, Shards: bench.SliceShards, Spares: 2 * doubled})
