@@ -125,9 +125,11 @@ func (l *lab) offer(ctx context.Context, s *site, c cluster, run int, scale floa
 	r := o.judge(ctx, readRate)
 	r.Run, r.Scale = run, scale
 	r.Figures[serverCores], r.Figures[generatorCores], r.Figures[nodeMB] = servers, generator, memory
-	r.Figures[medianMillicores] = 1000 * cores[len(cores)/2]
-	for _, busiest := range cores[len(cores)-syncCopies:] {
-		r.Figures[busiestCores] += busiest
+	if len(cores) >= syncCopies {
+		r.Figures[medianMillicores] = 1000 * cores[len(cores)/2]
+		for _, busiest := range cores[len(cores)-syncCopies:] {
+			r.Figures[busiestCores] += busiest
+		}
 	}
 	patient, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
