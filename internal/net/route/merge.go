@@ -24,13 +24,14 @@ var likenessSeed = maphash.MakeSeed()
 type likeness uint64
 
 func likenessOf(c *call) likeness {
-	// A position that no node has named may be forged, and would hold up or fail the others.
-	proven := c.after == 0 || c.plan.Session != nil && c.after <= c.plan.Session.Observed(c.shard)
-	if c.verb != wire.Get && c.verb != wire.Scan || c.query || c.plan.Node != "" || !proven {
+	if c.verb != wire.Get && c.verb != wire.Scan || c.query || c.plan.Node != "" {
 		return 0
 	}
 	return likeness(maphash.Bytes(likenessSeed, wire.SubjectOf(c.body))+uint64((shard.MaxAge-c.maxAge)/ageStep)) | 1<<63
 }
+
+// mayMerge keeps a read apart if no node has named its position. That may be forged, and would hold up or fail the others.
+func (c *call) mayMerge(of *gates) bool { return c.likeness != 0 && c.after <= of.highest }
 
 // mergedRead is a request that several calls may share. It has the id of the first.
 type mergedRead struct {

@@ -8,6 +8,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,12 +24,11 @@ type sentRead struct {
 	maxAge time.Duration
 }
 
-// merging is a router whose frames wait for leave, and its one follower.
+// merging is a router whose frames wait for leave, and its one follower. That has answered at position 9.
 type merging struct {
 	*Router
-	node    *fakeNode
-	session *Session
-	leave   func()
+	node  *fakeNode
+	leave func()
 
 	mu   sync.Mutex
 	sent []sentRead
@@ -36,9 +36,17 @@ type merging struct {
 
 func newMerging(t *testing.T, answer behaviour) *merging {
 	f, held := newRegion(t, 2), make(chan struct{})
-	m := &merging{node: f.nodes[3], session: NewSession("fake", fakeShards), leave: sync.OnceFunc(func() { close(held) })}
+	m := &merging{node: f.nodes[3], leave: sync.OnceFunc(func() { close(held) })}
 	t.Cleanup(m.leave)
-	m.Router = f.dial(t, Options{Region: "near", Prefer: m.node.id, Merge: true, Gather: func() { <-held }})
+	var holding atomic.Bool
+	m.Router = f.dial(t, Options{Region: "near", Prefer: m.node.id, Merge: true, Gather: func() {
+		if holding.Load() {
+			<-held
+		}
+	}})
+	_, first := m.read(sentRead{"hot", 9, shard.MaxAge})
+	<-first
+	holding.Store(true)
 	m.node.behave(func(req *wire.Request, response *wire.Response) bool {
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -53,7 +61,7 @@ func newMerging(t *testing.T, answer behaviour) *merging {
 func (m *merging) read(s sentRead) (wire.CallID, waiter) {
 	req := get(s.key)
 	req.After, req.MaxAge = s.after, s.maxAge
-	return begin(m.Router, req, Plan{Session: m.session})
+	return begin(m.Router, req, Plan{})
 }
 
 func (m *merging) wantSent(t *testing.T, want ...sentRead) {
@@ -70,7 +78,7 @@ func answering(*wire.Request, *wire.Response) bool { return true }
 func TestEqualReadsLeaveAsOneWithTheStrictestBounds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const almost = shard.MaxAge - time.Millisecond
-		m, hot := newMerging(t, answering), get("hot").Shard
+		m := newMerging(t, answering)
 		reads := []sentRead{
 			{"hot", 0, shard.MaxAge}, {"hot", 0, almost}, {"hot", 9, shard.MaxAge}, // These share a request.
 			{"hot", 0, 0}, {"hot", 0, 0}, // So do these, which must not make the others wait.
@@ -78,10 +86,7 @@ func TestEqualReadsLeaveAsOneWithTheStrictestBounds(t *testing.T) {
 			{"{hot}2", 0, shard.MaxAge},
 		}
 		var waiters []waiter
-		for i, s := range reads {
-			if i == 2 {
-				m.session.Observe(hot, 9)
-			}
+		for _, s := range reads {
 			_, w := m.read(s)
 			waiters = append(waiters, w)
 		}
@@ -92,7 +97,7 @@ func TestEqualReadsLeaveAsOneWithTheStrictestBounds(t *testing.T) {
 				t.Errorf("read %d got %+v", i, result)
 			}
 		}
-		m.wantSent(t, sentRead{"hot", 9, almost}, sentRead{"hot", 9, 0}, sentRead{"hot", 500, shard.MaxAge}, sentRead{"{hot}2", 9, shard.MaxAge})
+		m.wantSent(t, sentRead{"hot", 9, almost}, sentRead{"hot", 0, 0}, sentRead{"hot", 500, shard.MaxAge}, sentRead{"{hot}2", 0, shard.MaxAge})
 		if merged := m.Traffic().Merged; merged != 3 {
 			t.Errorf("it counts %d merged reads", merged)
 		}

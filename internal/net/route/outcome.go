@@ -142,6 +142,9 @@ func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.In
 		c.gate.outage = outage{}
 		p.served(c, now)
 	}
+	if r.opts.Merge && c.gate != nil {
+		r.gates[c.shard].highest = max(r.gates[c.shard].highest, response.Position)
+	}
 	if c.verb == wire.Change {
 		if now.Sub(max(c.began, p.deliveredAt)) >= forwardFor {
 			p.resumedAt = now
