@@ -53,19 +53,7 @@ type call struct {
 	paged       *murmur              // Checks a scan's.
 }
 
-// usualKeyBytes holds the longest key of a part's user.
-const usualKeyBytes = 48
-
-// calls come with the memory for one key beside them, since a call is mostly used again on another core.
-var calls = sync.Pool{New: func() any {
-	c := new(struct {
-		call
-		first [1]item
-		key   [usualKeyBytes]byte
-	})
-	c.items, c.first[0].key = c.first[:0], c.key[:0]
-	return &c.call
-}}
+var calls = sync.Pool{New: func() any { return new(call) }}
 
 // aim narrows a stream of requests.
 type aim struct {
@@ -80,10 +68,8 @@ type source struct {
 	loop *closedLoop
 	due  time.Duration // When the next request is scheduled to start.
 	aim
-	pooled bool // The next request of the crowd starts in a stand-in, although it is not on the beat.
-	onBeat bool // It wakes once a beat, and draws only pooled reads.
-	burst  readBurst
-	users  []int  // Those drawn ahead for its reads.
+	pooled bool   // The next request of the crowd starts in a stand-in.
+	onBeat bool   // It wakes once a beat, and draws only such reads.
 	author author // Of the next write, in a load from homes.
 	keys   [][]byte
 	req    wire.Request
@@ -127,8 +113,6 @@ func (s *source) thinClient(c *call, share float64) bool {
 	switch crowd := s.load.crowd; {
 	case s.clients != nil:
 		c.client = pick(s.rng, s.clients)
-	case s.onBeat:
-		c.client = s.burst.client(s)
 	case crowd != nil && s.rng.Float64() < share:
 		c.client = crowd.draw(s.rng, s.due)
 		if s.pooled {

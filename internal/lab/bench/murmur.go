@@ -13,7 +13,6 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
-	"github.com/cascade-kv/cascade/internal/sys/prefetch"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -137,22 +136,6 @@ func (m *murmur) user(s *source, ranks zipf) int {
 	return (ranks.draw(s.rng) + int(hottest)) % len(ranks)
 }
 
-// reader draws the user of a read. It draws some ahead, so that their misses of the processor's cache overlap.
-func (m *murmur) reader(s *source) int {
-	const ahead = 32
-	if len(s.users) == 0 {
-		for range ahead {
-			s.users = append(s.users, m.user(s, m.readRanks))
-		}
-		for _, user := range s.users {
-			prefetch.Object(&m.residents[user])
-		}
-	}
-	user := s.users[len(s.users)-1]
-	s.users = s.users[:len(s.users)-1]
-	return user
-}
-
 func (m *murmur) read(s *source) {
 	share, f := s.rng.Float64()*drawsPer100Reads, profile
 	switch {
@@ -164,7 +147,7 @@ func (m *murmur) read(s *source) {
 	case share < 25:
 		f = unread
 	}
-	c := s.newCall(slotOf(m.reader(s), f))
+	c := s.newCall(slotOf(m.user(s, m.readRanks), f))
 	s.anyReader(c)
 	if share >= 70 {
 		m.readPage(s, c)
@@ -182,7 +165,7 @@ func (m *murmur) multiGet(s *source) {
 	defer clear(byShard)
 	defer clear(byGroup)
 	for range minMultiGet + s.rng.IntN(maxMultiGet-minMultiGet+1) {
-		user := m.reader(s)
+		user := m.user(s, m.readRanks)
 		it := item{slot: slotOf(user, profile), shard: m.residents[user].shard}
 		if c := byShard[it.shard]; c != nil {
 			c.add(it.slot)

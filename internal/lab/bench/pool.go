@@ -61,23 +61,6 @@ func (p *pool) frames() (frames uint64) {
 	return frames
 }
 
-// burstReads is how many pooled reads in a row come from one client, as for one page that it shows. Its session then stays in the processor's cache.
-const burstReads = 8
-
-// readBurst is the client of a stream's pooled reads.
-type readBurst struct {
-	from *client
-	left int
-}
-
-func (b *readBurst) client(s *source) *client {
-	if b.left == 0 {
-		b.from, b.left = s.load.crowd.draw(s.rng, s.due).pooled, burstReads
-	}
-	b.left--
-	return b.from
-}
-
 // standIns returns how many stand-ins a region needs here, so that those of all generators have one stream for each follower.
 func (s scope) standIns(region shard.Region) int {
 	member := map[shard.NodeID]bool{}

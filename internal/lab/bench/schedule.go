@@ -55,7 +55,7 @@ func (l *Load) startStreams(ctx context.Context, writes, reads float64, at aim, 
 					s.drawPooled()
 					l.workload.write(s)
 				} else {
-					s.pooled = false
+					s.pooled = onBeat
 					l.workload.read(s)
 				}
 			})
