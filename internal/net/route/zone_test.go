@@ -1,3 +1,7 @@
+// Go 1.26 can crash if timers of virtual time fire on several threads under the race detector.
+// See journal/fair-runs.md.
+//go:build !race
+
 package route
 
 import (

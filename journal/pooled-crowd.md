@@ -1,0 +1,36 @@
+# A pooled crowd, and a quick preload
+
+## The problem
+
+The run at full size failed partly because its generators fell behind. About 60% of their time went to the hop from thin clients to gateways, which no node sees. Each generator also used only one group, where real clients use all.
+And storing 60,000 users took over two minutes, at a fixed 2 MB/s a group.
+
+## Options
+
+The figures are of one generator with 62,500 reads and 833 writes a second and 83 clients, against 13 nodes with TLS, on 32 virtual processors. They include the gateway. The aim was 10 µs, from 27 on another machine.
+
+| Generator | µs a read | Read p99, ms |
+|---|---|---|
+| Busy clients, and a crowd that makes a fifth of the reads through a gateway | 53, 51, 46 | 3.8, 3.5, 3.2 |
+| **99% of all requests start in stand-ins for gateways, with reads on a beat of 3 ms** | 15.7, 13.8, 13.5 | 7.4, 5.6, 5.1 |
+| Also clients in runs of eight reads, users drawn ahead, and a call's key beside it | 13.9 | 5.7 |
+
+So the aim is missed, although the cost fell to under a third. The third row halved the drawing's share of a profile on a busy machine, gained nothing on the quiet one, and was taken out again.
+One thread in place of two saved 5 to 22% on the busy machine, and made p99 1.5 to 2.3 times as long, so there are two. The profile is otherwise flat: a quarter is in the kernel, and the rest is mostly misses of the cache after each sleep.
+Bypassing the router might reach the aim, but would no longer test the client.
+
+Two generators on four groups took 17.8, 18.0 and 16.5 µs. Nine on 47 groups, with 562,500 reads a second, took 14.6 µs, but filled the machine: read p99 was 225 ms.
+
+Stand-ins share a session on top of each client's own, as a gateway does, so their reads wait where a gateway's would. They merge no reads: a generator has few users, whose hottest would be far hotter than a real site's.
+
+## What failed
+
+- **A lock that kept frames back during a beat.** A late stream took it again at once, so each drawing let one frame out, and the generator never recovered. A channel now releases all frames together.
+- **At most two beats in a drawing.** Frames then could not grow when the generator was late, and it stayed 7 s behind. It now takes up to eight.
+- **The least busy follower of each second.** Turns make that low at light loads, although every follower gets its share. A stage is now judged as a whole.
+
+## The preload
+
+The fixed pace kept generators from filling the long links together. A window does that too, and costs no time where there is room: 4 MB a group may be on its way, and the slowest copy may be 16 MB behind.
+The check for other programs' keys no longer waits for the primary. Six generators stored 60,000 users on 63 nodes in six emulated regions in 39 to 56 s, in one run on those 32 processors. The old pace needs 125 s.
+Larger rounds were not tried. Every row goes to 63 copies, which kept about half of the machine busy.
