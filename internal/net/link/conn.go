@@ -72,7 +72,7 @@ type Conn struct {
 
 	serve    func() (more bool) // See Attend.
 	begin    func() (done bool) // See AttendAtOnce.
-	thick    bool               // The last read took more than a scrap holds.
+	thick    bool               // The last read took more than thinBytes.
 	deferred []func()
 
 	heldIn, heldOut holding // The reader's, and under mu.
@@ -119,7 +119,7 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 		if c.in, err = c.socket.readMore(c.in); err != nil {
 			return nil, c.explain(err)
 		}
-		c.thick = len(c.in) >= scrapBytes
+		c.thick = len(c.in) > thinBytes
 		if c.spareChunk(); cap(c.in) <= chunkBytes {
 			c.accountForInput(0)
 		}

@@ -150,6 +150,9 @@ func (c *Conn) attend() {
 	goOn(c.serve != nil)
 }
 
+// thinBytes is the most input after which a connection is read at once again. One that brings more goes straight to a worker.
+const thinBytes = 512
+
 // readAtOnce takes a little input of a connection that was parked, without waiting. It reports false if that is left to ReadFrame.
 func (c *Conn) readAtOnce(bottom *socket) bool {
 	if c.thick || c.socket.faulty != nil && c.socket.faulty.deaf() {
@@ -159,7 +162,7 @@ func (c *Conn) readAtOnce(bottom *socket) bool {
 	bottom.impatient = true
 	c.in, err = c.socket.readMore(scraps.Get().(*scrap)[:0])
 	bottom.impatient = false
-	c.thick = len(c.in) == scrapBytes
+	c.thick = len(c.in) > thinBytes
 	return err == nil || errors.Is(err, errNothingYet) // An error that lasts is met again.
 }
 
