@@ -24,6 +24,8 @@ In a group of five, a rule could ask for a fourth witness. Then no member could 
 **With nodes that have run on, the counts only trade places.** Of five nodes in three regions, one region with two is lost. P5 requires that a lone member and two followers go on, since that region may have had two members. So those three can witness a swap by themselves.
 Now let the lost region have the two followers, and let that member reboot with a control member. The same three are blind, and the store has restarted. A count under which they cannot hide a swap is one under which the loss of the other region stops the shard. [Rounding the half up](bugs/most-nodes-are-not-enough.md) was built earlier, and failed six stories for that reason.
 
+In a group of nine, the same event leaves four blind, which is just half. Rounding up would spare that group, and would make a lone member need five nodes. It was not built.
+
 So the counts stay. What can change is who is counted, and what is assumed.
 
 ## Excusing a silent node

@@ -37,7 +37,7 @@ func (p *process) mayDoubt() bool {
 
 // noteDoubt follows a step. A node reviews its doubts only on its ticks.
 func (p *process) noteDoubt() {
-	if p.mayDoubt() {
+	if p.mayDoubt() || p.node.signs.lastAt == p.cluster.now { // A node with no copy doubts too, until its next tick.
 		p.ticksOfDoubt = 2
 	} else if p.core.Ticked() {
 		p.ticksOfDoubt--

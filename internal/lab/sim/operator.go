@@ -22,7 +22,18 @@ func (c *cluster) survivors(id shard.ID) (nodes []*node) {
 
 // rescue does what `cascade recover` does, and reports whether it changed anything.
 func (c *cluster) rescue(id shard.ID) bool {
-	return c.store.sound() && (len(c.survivors(id)) == 0 && !c.ledFromRestoredDisk(id) || c.careless) && c.promote(id)
+	stranded := len(c.survivors(id)) == 0 && !c.ledFromRestoredDisk(id) || c.survivorWasFedAfterAnAbsence(id)
+	return c.store.sound() && (stranded || c.careless) && c.promote(id)
+}
+
+// survivorWasFedAfterAnAbsence reports that a shard's only intact member has had no proof since its machine seemed to be away,
+// and has got commits since. It may have been resumed from before them, so it rightly counts for no recovery (S19).
+func (c *cluster) survivorWasFedAfterAnAbsence(id shard.ID) bool {
+	only := c.survivors(id)
+	if len(only) != 1 || only[0].process == nil || !only[0].process.mayDoubt() {
+		return false
+	}
+	return only[0].disk.intents[id].Lacked >= c.store.config(id).Epoch
 }
 
 // ledFromRestoredDisk reports that a shard's primary still runs, and started after its disk had gone back. That run has lost nothing.

@@ -66,11 +66,27 @@ func (s *Set) lacked(config shard.Config) bool {
 }
 
 // noteOwnLog keeps a member's own commits from counting against it once it draws a new boot. What it is fed
-// after an absence does count, since a resumed member may get only a part of what it lacks.
+// after an absence does count, since a resumed member may get only a part of what it lacks. What it had
+// as a joiner is its own too, but only once a config lists that very run.
 func (s *Set) noteOwnLog() {
-	if s.copy.IsMember() && !s.outdated() && !s.unsure() {
-		s.testimonies.found = s.copy.Last()
+	t, self := &s.testimonies, s.host.Self.Boot
+	sure := !s.unsureOf(self)
+	switch {
+	case !s.copy.IsMember():
+		if sure {
+			t.joined = runsLog{self, s.copy.Last()}
+		}
+	case sure && !s.outdated():
+		t.found, t.joined = s.copy.Last(), runsLog{}
+	case t.joined.boot == self:
+		t.found, t.joined = t.joined.last, runsLog{}
 	}
+}
+
+// runsLog is where the log ended during one run.
+type runsLog struct {
+	boot shard.BootID
+	last shard.Point
 }
 
 // lastIn returns how far the log counts in a recovery. A disk that has gone back may have
