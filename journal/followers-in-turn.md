@@ -44,7 +44,7 @@ Treating frames as dear whenever the gap is 3 ms might close that, and was not t
 The first two attempts to measure this failed, and say nothing of frames. The generator fell seconds behind, and a backlog fills frames by itself: the old build then showed 0.13 to 0.15.
 
 **Classes** are worked out by each client from its sorted list and the layout, one for every 16 groups. Two classes would give 0.125 frames at best, too near the aim, and four double a busy client's frames.
-A hash of the address would survive a change of the list better, but gives classes of uneven size. Lists that differ cost only fuller frames, so the sorted order won.
+A hash of the address would survive a change of the list better, but gives classes of uneven size. Lists that differ only make frames emptier, so the sorted order won.
 
 ## Hot keys
 

@@ -16,10 +16,10 @@ The figures are of one generator with 62,500 reads and 833 writes a second and 8
 | Also clients in runs of eight reads, users drawn ahead, and a call's key beside it | 13.9 | 5.7 |
 
 So the aim is missed, although the cost fell to under a third. The third row halved the drawing's share of a profile on a busy machine, gained nothing on the quiet one, and was taken out again.
-One thread in place of two saved 5 to 22% on the busy machine, and made p99 1.5 to 2.3 times as long, so there are two. The profile is otherwise flat: a quarter is in the kernel, and the rest is mostly misses of the cache after each sleep.
+One thread in place of two saved 5 to 22% on the busy machine, and made p99 1.5 to 2.3 times as long, so there are two. The profile is otherwise flat: up to a quarter is in the kernel, and much of the rest looks like misses of the cache after each sleep.
 Bypassing the router might reach the aim, but would no longer test the client.
 
-Two generators on four groups took 17.8, 18.0 and 16.5 µs. Nine on 47 groups, with 562,500 reads a second, took 14.6 µs, but filled the machine: read p99 was 225 ms.
+With the third row's changes, two generators on four groups took 17.8, 18.0 and 16.5 µs. Nine on 47 groups, with 562,500 reads a second, took 14.6 µs, but filled the machine: read p99 was 225 ms.
 
 Stand-ins share a session on top of each client's own, as a gateway does, so their reads wait where a gateway's would. They merge no reads: a generator has few users, whose hottest would be far hotter than a real site's.
 
@@ -33,4 +33,4 @@ Stand-ins share a session on top of each client's own, as a gateway does, so the
 
 The fixed pace kept generators from filling the long links together. A window does that too, and costs no time where there is room: 4 MB a group may be on its way, and the slowest copy may be 16 MB behind.
 The check for other programs' keys no longer waits for the primary. Six generators stored 60,000 users on 63 nodes in six emulated regions in 39 to 56 s, in one run on those 32 processors. The old pace needs 125 s.
-Larger rounds were not tried. Every row goes to 63 copies, which kept about half of the machine busy.
+Larger rounds were not tried. Every row goes to 63 copies, which by estimate kept about half of the machine busy.
