@@ -1,0 +1,68 @@
+# One way to serve a Redis connection
+
+## The problem
+
+A node ran a connection's commands in *windows*, and a gateway in a *flow*. Beside both stood a quick path for `GET`, `MGET`, `CS.GET` and `CS.SCAN`, and two more for single queries and linearizable scans.
+The two schedulers had drifted: `DEL` over several shards worked at a gateway and was refused at a node. Any read outside the quick path cost a gateway five to eight times what it costs Valkey. Blocking commands would have had to be written twice.
+
+## One scheduler
+
+The flow stayed, and learned the order across shards. It holds only commands of one shard, or only quick reads, or only linearizable reads. Reads run side by side, and the first in the queue is checked when its turn comes, and read again if it is out of order.
+That took a few dozen lines, and nearly all tests passed at once. **The wrong guess was that the flow was as cheap as the window.** These are µs of the node's processor time for a `SET` of 200 bytes, under `valkey-benchmark` on four busy cores. Each figure is one run, so only large differences count.
+
+| | 256 connections, 32 deep, order by shard | 1,000 connections, 256 deep | 256 connections, 32 deep, in order | 50 connections, one at a time |
+|---|---|---|---|---|
+| Windows, in two runs | 20, 19 | 14, 14 | 61, 51 | 90, 87 |
+| The gateway's flow as it was | 41 | 132, and writes timed out | 113 | 166 |
+| With the first three changes below | 23 | 37 | 90 | 131 |
+
+- **A node keeps no seats.** A gateway orders the writes of connections that have hung up, or whose sockets are full. Each write looks at all of those, so a flood of long pipelines costs the square of their number. Nodes never promised that order. A gateway still has that cost.
+- **Plain writes need no goroutine for each flight.** They join the shard's pooled entry, whose one goroutine ends them all.
+- **A flow waits for input without a read.** It asks package `poll` to tell it, which spares a system call and an interruption for each flight.
+- **Short waits leave the socket alone for 50 ms.** Before that, an ordered crowd spent 12% on sending single replies, and a deep one 11% on reading ahead into files.
+
+The three were measured only together. Two faults of memory came to light in the tests of overload, and had been a gateway's all along. A flow kept an answer alive while it waited for a slow client, so 500 such clients took 650 MiB, and now 150. And 1,000 mixed pipelines had a goroutine for nearly each read, so the deep flows now share 2,048.
+
+What is left is real. Windows gave 64 connections a whole pipeline each while the others waited, and shed those after a second. Flows share the room evenly, so nothing is shed, but in a crowd of 1,000 each request carries about one write.
+
+**The order across shards still costs a commit for each change of shard.** No scheduler can change that: see [the proof](bugs/k47-shared-connection-falls-behind.md).
+
+## Turns
+
+A loop takes all connections that have input, reads them, and gives their leading reads to a turn. Which commands are reads comes from the engine's table. The input is not consumed until a read has its reply, so whatever a turn cannot answer is simply dispatched as before. A connection in the middle of a batch takes a turn of one, through the same code.
+
+| Choice | Why |
+|---|---|
+| Rows are looked up while the ping is away, and judged afterwards | A reply that fails is cut from the buffer again. A lone turn waits first, since its earlier replies may leave meanwhile. The first build forgot that they do, and cut at a stale place. `cascade verify` found the garbled reply. |
+| A value is copied once more, from the cache to the turn and then to the reply | The table's own functions then word every reply. All copying is under 2% of the profile. |
+| Every reply about one collection is cached by its version | Before, only those about large ones were. |
+| A send that must wait hands the rest of the turn to another goroutine | That works under TLS too, and needs no second way to write. |
+| A node's quick turns have 256 keys, and share one ping | Against turns of 2,048 keys, `GET` took 0.81 of Valkey's time for 0.83, and `HGETALL` 0.38 for 0.43. The first is within the noise. |
+| A gateway sends one request for each shard, and a hot key once | Asking once took `GET` from 1.86 to 1.59, and `HGETALL` from 1.7 to 0.72. |
+| A gateway gives a request up only when no answer has come for 10 ms | Giving up 10 ms after the start made a busy gateway read much twice, with a p99 of 75 ms. |
+| The router is told how many reads share a request | It holds requests back only if that does not slow their callers. It judged that by requests, so 50 callers who each wait got 30,000 to 40,000 reads a second, and now 48,000 to 60,000, as before turns. |
+
+A gateway passes the reply to a query through as it came. It still decodes rows, since a node sends them in the form that Go clients and older releases read.
+
+## The misses
+
+[The manual](../docs/performance.md#the-cost-of-reads) has the figures. The aims were half of Valkey's time for pipelined reads, a quarter for `HGETALL`, and 0.8 for a gateway. These profiles are from one core of a busy machine, with 64 connections and 32 `GET`s in flight on each.
+
+| Share of the processor time | Node | Gateway |
+|---|---|---|
+| The kernel, mostly delivering the reply over loopback | 44% | 35% |
+| Parsing, and finding the command and the shard | 11% | 7% |
+| Waiting for the cache's memory | 10% | |
+| Finding, copying, ordering and wording | 16% | 13% |
+| Building requests, and the router | | 14% |
+| Decoding and keeping the answers | | 9% |
+| Pings | 6% | |
+
+The kernel's part alone is about a third of Valkey's whole time at a node, and half at a gateway. The rest is flat: no function has over 3%, but for the wait for memory and a gateway's copies. A prototype with six commands written out by hand, and without tokens, lifetimes or statistics, took 0.5 to 0.57.
+
+- **Eight connections, and thin ones,** pay for a ping or a round for every few batches, and for waking. A turn has little to share there.
+- **A page** is a `CS.SCAN`, which returns keys as well as values, and is assembled from the cache of pages under a lock. At a gateway each has a request of its own.
+- **Without pinning,** Go's scheduler takes a fifth of a node that gets one read at a time, in waking and parking threads.
+- **A write among the reads** costs more than it did, for the reasons in the first table. With order by shard, the linearizable reads behind it each join the flow.
+
+Measurements on shared cores have a trap. When other programs crowd the members, the planner moves the primaries to the idle follower that is being measured. `peers` now warns of that.
