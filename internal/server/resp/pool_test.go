@@ -2,6 +2,7 @@ package resp
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -96,4 +97,17 @@ func TestAWriteThatHasWaitedOpensNoPooledEntry(t *testing.T) {
 	if p.usual != 0 {
 		t.Error("it went in a pooled entry")
 	}
+}
+
+// An entry that nobody sends is open. A write that joined it would get no answer.
+func TestATransactionSharesNoEntryWithOtherConnections(t *testing.T) {
+	s, addr := newFake().serve(t, Options{})
+	s.backend.writers.Add(poolAbove)
+	p := &s.backend.pools[shardOfA]
+	w := p.join(&lane{}, []*job{{step: step{ops: put([]byte("{a}:first"), nil)}}}, nil).pooledWrite
+	defer s.backend.sendPooled(t.Context(), shardOfA, w)
+	c := dial(t, addr)
+	c.send("MULTI\r\nSET a 1\r\nINCR a\r\nEXEC\r\n")
+	eventually(t, "it has committed by itself", func() bool { return s.backend.session.After(shardOfA) > 0 })
+	c.expect("its replies", strings.Join(c.receiveMany(4), " "), "+OK +QUEUED +QUEUED [+OK :2]")
 }
