@@ -225,15 +225,13 @@ func (c *Client) putConfigs(ctx context.Context, puts []configPut) ([]shard.Conf
 }
 
 func (c *Client) putRecords(ctx context.Context, puts []configPut) ([]record, error) {
-	ids, ops := make([]shard.ID, len(puts)), make([]clientv3.Op, len(puts))
+	ids := make([]shard.ID, len(puts))
 	for i, put := range puts {
 		config := put.config
 		if config.Epoch == 0 || len(config.Members) < shard.MinSet {
 			return nil, fmt.Errorf("shard %d: a config needs an epoch and at least %d members", config.Shard, shard.MinSet)
 		}
-		key := configKey(config.Shard)
 		ids[i] = config.Shard
-		ops[i] = clientv3.OpTxn(put.when, []clientv3.Op{clientv3.OpPut(key, put.value()), putWitnesses(config, put.witnesses)}, []clientv3.Op{clientv3.OpGet(key)})
 	}
 	records := make([]record, len(ids))
 	group, ctx := errgroup.WithContext(ctx)
@@ -242,7 +240,7 @@ func (c *Client) putRecords(ctx context.Context, puts []configPut) ([]record, er
 		from, to := done, done+batchSize(ids[done:])
 		done = to
 		group.Go(func() error {
-			reply, err := c.guard(ctx, c.pool.await, append(ops[from:to:to], clientv3.OpGet(restartKey), clientv3.OpPut(swapsKey, ""))...)
+			reply, err := c.guard(ctx, c.pool.await, append(opsOf(puts[from:to]), clientv3.OpGet(restartKey), clientv3.OpPut(swapsKey, ""))...)
 			if err != nil {
 				return err
 			}
@@ -257,6 +255,16 @@ func (c *Client) putRecords(ctx context.Context, puts []configPut) ([]record, er
 		return nil, err
 	}
 	return records, nil
+}
+
+func opsOf(puts []configPut) (ops []clientv3.Op) {
+	var witnesses witnessEncoder
+	for _, put := range puts {
+		key := configKey(put.config.Shard)
+		then := []clientv3.Op{clientv3.OpPut(key, put.value()), witnesses.put(put.config, put.witnesses)}
+		ops = append(ops, clientv3.OpTxn(put.when, then, []clientv3.Op{clientv3.OpGet(key)}))
+	}
+	return ops
 }
 
 // batchSize returns how many of the first ids fit one transaction. etcd refuses

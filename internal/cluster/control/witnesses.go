@@ -25,14 +25,23 @@ func holdersIn(layout *placement.Layout, id shard.ID) []shard.NodeID {
 	return layout.Holders(id)
 }
 
-// putWitnesses goes with the put of a config.
-func putWitnesses(config shard.Config, witnesses []shard.NodeID) clientv3.Op {
+// witnessEncoder keeps the last list that it has encoded, since a cohort's shards have the same.
+type witnessEncoder struct {
+	last  shard.Witnesses
+	value string
+}
+
+// put goes with the put of a config.
+func (e *witnessEncoder) put(config shard.Config, witnesses []shard.NodeID) clientv3.Op {
 	if len(witnesses) == 0 {
 		return clientv3.OpDelete(witnessKey(config.Shard))
 	}
-	nodes := slices.Sorted(slices.Values(witnesses))
-	value, _ := json.Marshal(shard.Witnesses{Epoch: config.Epoch, Nodes: nodes}) // It holds only numbers and strings.
-	return clientv3.OpPut(witnessKey(config.Shard), string(value))
+	if e.last.Epoch != config.Epoch || !slices.Equal(e.last.Nodes, witnesses) {
+		nodes := slices.Sorted(slices.Values(witnesses))
+		value, _ := json.Marshal(shard.Witnesses{Epoch: config.Epoch, Nodes: nodes}) // It holds only numbers and strings.
+		e.last, e.value = shard.Witnesses{Epoch: config.Epoch, Nodes: witnesses}, string(value)
+	}
+	return clientv3.OpPut(witnessKey(config.Shard), e.value)
 }
 
 // ReadWitnesses returns the last witnesses that were stored for each shard, in order. They

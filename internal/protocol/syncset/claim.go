@@ -30,16 +30,26 @@ func (c *claims) note(by shard.Member, claim wire.Claim) {
 }
 
 // withdrawn returns the nodes of a saved intent that no claim in force names.
-func (c *claims) withdrawn(saved shard.Intent) []shard.NodeID {
-	claimed := c.fixed
-	for _, claim := range c.latest {
-		if !claim.Withdrawn {
-			claimed = claimed.With(claim.Intent)
+func (c *claims) withdrawn(saved shard.Intent) (nodes []shard.NodeID) {
+	for _, node := range saved.Nodes {
+		if !c.name(node, saved.Epoch) {
+			nodes = append(nodes, node)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(saved.Nodes), func(node shard.NodeID) bool {
-		return claimed.Covers(shard.Intent{Epoch: saved.Epoch, Nodes: []shard.NodeID{node}})
-	})
+	return nodes
+}
+
+// name reports that a claim in force names a node in an epoch, or is of a later one.
+func (c *claims) name(node shard.NodeID, epoch shard.Epoch) bool {
+	names := func(i shard.Intent) bool {
+		return i.Epoch > epoch || i.Epoch == epoch && slices.Contains(i.Nodes, node)
+	}
+	for _, claim := range c.latest {
+		if !claim.Withdrawn && names(claim.Intent) {
+			return true
+		}
+	}
+	return names(c.fixed)
 }
 
 func (s *Set) onClaim(from *peer.Peer, m *wire.Claim) {
