@@ -57,7 +57,7 @@ In three of the seven runs, the throttled primary handed over within 12 s of the
 
 Of a gap of 2 s, the wait before suspecting is 0.6 s, and the takeover with its joiner 0.2 to 0.5 s. The rest is the trips to the furthest region, and the backlog on a member with a tenth of its time to spare.
 The simulator's guard, `TestS10BusyMembersOfALargeGroupFailOverInOneSwap`, meets the gap of 2 s under its own seed, with 1.9 s for either fault. Under five other seeds a primary's death left 2.1 to 2.4 s, and a secondary's pause 1.8 to 2.1 s.
-A member's links take 10 s to open, so a second failure within that time still pays for handshakes.
+[Later changes](links-before-a-failover.md) brought both under 2 s. A member's links take 10 s to open, so a second failure within that time still pays for handshakes.
 
 ## Why repeats, and not a message for cohorts
 
