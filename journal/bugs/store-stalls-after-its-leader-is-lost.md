@@ -32,3 +32,7 @@ With 500 and a leader that was stopped for longer, it logged 1,285. New members 
 **Cost.** Nodes leave a member with a hung disk 250 ms later. Such a node logs that a silent store does not answer after 7 s, and not 1.2 s.
 
 **Tests.** `TestRenewingAWatchOfTheLayoutWritesNothing`, `TestAMemberThatServesReadsAgainIsNotBehind` and `TestASwapOutlastsALostLeaderBesideAStarvedMember`.
+
+**The last test fails about once in 100 runs** (4 of 350). Its starved member applies nothing for 2.4 s at a time, and an entry takes two of those turns. A swap usually commits before the first turn ends, and is answered after 4.8 s.
+In both failures that were traced, an entry that changed no key committed within 0.2 s of the election, ahead of the swap's roll call. That call's linearizable read waits until the member has applied the entry, so the swap was proposed only after 4.8 s.
+The roll call needs only the leader's word, and etcd offers no way to get that without the wait. A node's client would have asked the sound member too, but the test gives it only the starved one. It is not fixed.
