@@ -52,7 +52,8 @@ func (c *Core) strike(sentry *unit) {
 
 // tickCopies runs the timers of the sentries first, so that those whom they wake act in the same step.
 func (c *Core) tickCopies() {
-	if c.wakesLeft = mostWakes; c.crowded() {
+	c.wakesLeft = mostWakes
+	if c.crowded() && len(c.called) > 2*mostWakes { // The last few hundred would take seconds at that pace, and add little to the crowd.
 		c.wakesLeft = leastWakes
 	}
 	c.wakeCalled()
