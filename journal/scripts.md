@@ -52,3 +52,8 @@ Stopping at the first such key would have made a script of n keys run n times.
 ## TIME
 
 The clock by which keys expire has milliseconds. A well-known limiter uses the microseconds of `TIME` as the name of a member, and would have counted all the requests of a millisecond as one. So a node never gives two scripts the same time.
+
+## A missed target
+
+A limiter on one hot key was to make twice Valkey's durable rate. It makes [about one and a half times](../docs/scripts.md#speed). On a busy machine it had seemed to be twice.
+There the interpreter took about 10 µs of a call, and a plain `INCR` through the same gateway was only a third faster. The quiet machine has not been profiled.
