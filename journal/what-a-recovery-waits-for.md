@@ -83,3 +83,22 @@ No code could be deleted, since the default keeps every wait.
 
 The drill stopped a group of five in which no node was dead. A node was ready 0.9 s after its region's power had returned, and the control member beside it had not yet checked in. The next region then took a second control member and two members of the shard. So the store counted as restarted, and the last member had to wait, [which is forced](bugs/k39-lone-member.md).
 The mistake was in `/readyz`. A rebooted node now fails it while a control member does not listen, for at most 5 s, since that member may be gone. A member that takes longer than that to start still leaves the gap.
+
+## Measured
+
+These are runs of `cascade verify events` on three processors, which up to five clusters and other work shared. So the times are pessimistic. The counts are trials that took no write for 20 s, over 5, 9 and 20 nodes.
+
+| Events | `6e8a7280`, by an earlier script | By default | With the setting |
+|---|---|---|---|
+| Reboots, pauses, and losses of power from which all machines return | 0 of 95 | 0 of 30 | 0 of 35 |
+| A loss of power, and one or two machines never return | 23 of 38 | 9 of 12 | 1 of 22 |
+| A region is lost | 0 of 12 | 0 of 6 | 0 of 7 |
+| The same, and a machine with a control member reboots at once | 4 of 12 | 3 of 6 | 0 of 11 |
+| The same, a minute later | Not run | 0 of 10 | 0 of 7, with no minute |
+| Regions lose power in turn | 3 of 9 | 1 of 3, and 0 of 11 after the change of `/readyz` | 0 of 7 |
+| An autoscaler, then a failover, or `remove` and a loss of power | 0 of 40 | 0 of 12 | 0 of 14 |
+| An autoscaler, a minute, and a loss of power | 9 of 9 | 1 of 10 | 0 of 7, with no minute |
+
+Two of these stops were only late: the one with the setting, and the autoscaler's. In both, the control store took over 10 s to start on the starved processors, and `status` showed every shard writable just after the 20 s, with no node started. The last full run with the setting had three clusters at a time, no stop in 42 trials, and no wait over 10.3 s.
+
+A reboot at once after the loss of a region still stops groups of five and nine by default, as the argument above says it must. No trial lost a write.
