@@ -54,6 +54,9 @@ func (r *Router) takeTurns(c *call, now shard.Instant) {
 	t.offering = true
 	r.askWithin(c.spare(), next, patience(next, c.verb, c.maxAge), now, func(result *Result) {
 		t.offering = false
+		if !slices.Contains(r.groups, g) { // A new layout has ranked the nodes afresh, so this order no longer holds.
+			return
+		}
 		if result.Err != nil {
 			t.skipped++
 			next.passes = 0

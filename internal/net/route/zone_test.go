@@ -5,9 +5,13 @@
 package route
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 func TestWritesLeaveTheZoneOfASilentForwarderAtTheFirstTry(t *testing.T) {
@@ -30,4 +34,36 @@ func TestWritesLeaveTheZoneOfASilentForwarderAtTheFirstTry(t *testing.T) {
 			t.Errorf("after %v, the write went through %s", time.Since(began), way)
 		}
 	})
+}
+
+func TestAHostMayBecomeContendedWhileAFollowerIsOfferedATurn(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newRegion(t, 9)
+		routers := f.dialMany(t, 1, Options{})
+		for _, n := range f.nodes {
+			n.behave(func(*wire.Request, *wire.Response) bool { time.Sleep(busyGap / 4); return true })
+		}
+		var changes sync.WaitGroup
+		changes.Go(func() {
+			for i := range int(20 * time.Second / busyGap) {
+				time.Sleep(busyGap / 5)
+				if r := routers[0]; offering(r) {
+					f.change(func(l *placement.Layout) {
+						l.ContendedHosts = map[string]bool{string(f.nodes[i%12].id): true, string(f.nodes[(i+5)%12].id): true}
+					}, r)
+				}
+			}
+		})
+		if s := offer(t, routers, busyGap, 4*time.Second); s.all == 0 {
+			t.Error("no read was served")
+		}
+		changes.Wait()
+	})
+}
+
+func offering(r *Router) bool {
+	r.mu.Lock()
+	defer r.unlock()
+	return r.groups[0].turn.offering
 }
