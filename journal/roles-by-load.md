@@ -20,27 +20,50 @@ One group of 45 nodes in two emulated regions runs on three pairs of processors,
 | Each node's own waits for each second that it runs | A primary waits longer than a leaf on the same processors, so an even machine looks uneven. | Pooled instead, over the nodes that have the same kernel and affinity mask. |
 | The pool's waits alone | 13 to 15 beside the spinners, and 4 to 7 on the other pairs. In one run of two, nothing was marked in 28 s. | Too near the bar of 2. |
 | The kernel's pressure figure, or its waits by processor | The first ignores an affinity mask, and both count the waits of jobs of the lowest priority. | Not built. |
-| **The pool's waits, divided by the share of the processors that others leave** | 30 to 42, against 2 to 9. Others took 0.55 to 0.68 of the starved pair, and 0.0 to 0.27 of the rest. | Chosen. |
+| **The pool's waits, divided by the share of the processors that others leave** | 30 to 42, against 2 to 9, before the allowance for the kernel's work. Others took 0.55 to 0.68 of the starved pair, and 0.0 to 0.27 of the rest. | Chosen. |
 | Stolen time only as part of that share | A lone node on a host that loses a third hardly queues, so it stays under 1. | It is also charged by itself, at 6 times its share. |
 
-The weight of stolen time is a judgement. By the rig's table, its primary's host comes to about 14 and the median to 3.5. A machine cannot make its hypervisor steal, so only made-up readings have tested that part.
+The weight of stolen time is a judgement. A machine cannot make its hypervisor steal, so only made-up readings and a replay have tested that part.
+
+## The first rule, and what real machines did to it
+
+The layout holds only a set of marked hosts. Figures would make a new layout every second, and clients need the same answer as the planner, so that they agree on forwarders.
+
+The first rule counted evidence against any host above twice its region's median. That took 2 s if others took a quarter of the host, and otherwise a minute. On 30 processors of an otherwise idle machine, ten runs of the test gave these results.
+
+| Runs | Seats moved | Failed writes | Write p99 beyond the trips, from 10 s on |
+|---|---|---|---|
+| One without spinners, of 290 s | Never | None | 58 ms |
+| Eight | Once, within 6 s | None | 60, 79, 94, 112, 113, 114, 142 and 144 ms |
+| One | Not in 22 s | None | 261 ms |
+| One | The client panicked, as below. | | |
+
+While the host was noisy, where calm p99 was 78 to 643 ms, the build before it moved nothing in six runs, and five of them failed 4,700 to 27,000 writes. The first rule moved the seats once in all five that ended, within 10 s. Three of those still failed 1,800 to 7,800 writes.
+
+Then it ran on [24 real machines](rig-runs.md), and **marked 23 of them in six minutes.** Their tunnels take 15 to 35% of a machine, which passed for other programs, so every host had the rule of 2 s. Stolen time comes in bursts, and a region had only four hosts to compare.
+The primary's own packets marked each host that it moved to. I had tuned the rule on one machine, which has none of that.
 
 ## The rule
 
-The layout holds only a set of marked hosts. Figures would make a new layout every second, and clients need the same answer as the planner, so that they agree on forwarders.
-One count of evidence decides both the emergency and the lasting case. It rises with the excess over twice the region's median, and falls at the same pace below it.
+The second rule was tuned by replaying that run's samples through the gauge. A replay cannot show what a move would have changed.
+
+| Rule | Hosts marked in the 434 s of samples | Moves of a seat |
+|---|---|---|
+| The first, as it ran | 23 | Several |
+| Others must take 15% more than usual, on average or while the host starves. The nodes' work counts 1.5 times as their own. | 9, six of them in or just after a flood | 2 |
+| **Also, what is not stolen counts half in the average, and a silent host is not judged** | 3. The first lost half of its time to its hypervisor, and the other two starved late in the run. | None |
 
 | Danger | Answer |
 |---|---|
-| A flood or a recovery follows the primary. | Where other programs take under a quarter of the host, or a tenth of the nodes are silent, the evidence rises thirty times as slowly, and a group's seats move once in ten minutes at most. |
-| A relieved host looks idle, and gets its roles back. | The plan itself changes, and nothing brings a seat back. Only reads and forwarders return, after five calm minutes. |
+| A flood or a recovery follows the primary. | The nodes' own work marks nothing, and neither does a host's first minute after a restart. |
+| A relieved host looks idle, and gets its roles back. | The plan itself changes, and nothing brings a seat back. Only reads and forwarders return. |
 | 47 groups flee to one host. | A host's cost is its contention times its roles, which rise with each choice. |
-| Brief spells add up until most hosts are marked. | Above a quarter of a region, a mark outlasts its cause by only 30 s. Changes that move no seat are gathered for 10 s. |
+| Marks add up. | A mark ends a calm minute later, and past a quarter of a region only a seat or starvation adds one. Changes that move no seat are gathered for 10 s. |
 | A sweep of 3,000 nodes takes 30 s. | The planner asks the primaries every second, and a suspect host's nodes too. Asking every member would have tripled its connections. |
 
 ## Wrong guesses
 
-I first compared every host with the least contended of three. After the seats had moved, the two healthy pairs stood at 6.0 and 2.3, only because one had the primary. So a host's own work is compared with the figure just above the middle.
+A new mark makes each client rank its followers afresh. One that was offering a follower its turn at that moment went on with the old order, and panicked.
 
 I replaced the members' test for a fuller machine by "the member is busy and the primary is not". A story of one stall then evicted a healthy secondary, so that test is simply gone.
 

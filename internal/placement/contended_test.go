@@ -99,7 +99,7 @@ func TestEveryRoleLeavesAStarvedHost(t *testing.T) {
 func TestAHostThatLosesAThirdOfItsTimeIsMarkedThoughItsThreadsHardlyWait(t *testing.T) {
 	g := newGauged(t)
 	robbed, rest := ProcessorUse{Count: 2, Ran: 0.5, Queued: 0.15, Taken: 0.6, Stolen: 0.35}, ProcessorUse{Count: 2, Ran: 0.5, Queued: 0.1, Taken: 0.3, Stolen: 0.05}
-	g.pass(10*time.Second, only("h1", robbed, rest))
+	g.pass(90*time.Second, only("h1", robbed, rest))
 	if marks := g.layout.ContendedHosts; len(marks) != 1 || !marks["h1"] {
 		t.Errorf("the marks are %v", marks)
 	}
@@ -120,28 +120,36 @@ func TestAnEvenFleetChangesNothing(t *testing.T) {
 	}
 }
 
-func TestAFloodThatFollowsThePrimaryMovesItOnceInTenMinutes(t *testing.T) {
-	g := newGauged(t)
-	flood := func(host string) ProcessorUse { return only(g.primaryHost(), floodedUse, usualUse)(host) }
-	if g.pass(50*time.Second, flood); g.moves != 0 {
-		t.Fatal("a burst moved the primary")
-	}
-	if g.pass(10*time.Minute, flood); g.moves != 1 {
-		t.Fatalf("the primary moved %d times", g.moves)
-	}
-	if g.pass(4*time.Second, only(g.primaryHost(), starvedUse, usualUse)); g.moves != 2 {
-		t.Error("the primary stayed beside other programs")
+func TestTheNodesOwnWorkMovesNothing(t *testing.T) {
+	// The second is a flooded primary whose packets go through tunnels, as it was measured.
+	for _, use := range []ProcessorUse{floodedUse, {Count: 2, Ran: 0.8, Queued: 4, Taken: 0.97, Stolen: 0.06}} {
+		g := newGauged(t)
+		g.pass(20*time.Minute, only(g.primaryHost(), use, ProcessorUse{Count: 2, Ran: 0.5, Queued: 1, Taken: 0.5, Stolen: 0.04}))
+		if len(g.layout.ContendedHosts) > 0 || g.moves > 0 {
+			t.Errorf("%+v: the marks are %v after %d moves", use, g.layout.ContendedHosts, g.moves)
+		}
 	}
 }
 
-func TestAMarkTakesAMinuteWhileManyNodesAreSilent(t *testing.T) {
-	g := newGauged(t)
-	g.dead["n1"], g.dead["n2"], g.dead["n3"] = true, true, true
-	if g.pass(55*time.Second, only("h0", starvedUse, usualUse)); len(g.layout.ContendedHosts) > 0 {
+func TestNoHostIsMarkedWhileItRecovers(t *testing.T) {
+	g, use := newGauged(t), starvedUse
+	use.Recovering = true
+	if g.pass(time.Minute, only("h0", use, usualUse)); len(g.layout.ContendedHosts) > 0 {
 		t.Errorf("the marks are %v", g.layout.ContendedHosts)
 	}
-	if g.pass(10*time.Second, only("h0", starvedUse, usualUse)); !g.layout.ContendedHosts["h0"] {
-		t.Error("the host was never marked")
+}
+
+func TestOnlyAQuarterOfARegionIsMarkedForTheftAlone(t *testing.T) {
+	const hosts = 24
+	g := &gauged{model: newModel(t, Spec{Shards: 1, Followers: hosts - shard.FullSet}, zoned(hosts, hosts, 1, 0))}
+	g.pass(10*time.Minute, func(host string) ProcessorUse {
+		if len(host) == 3 && host[1] == '1' { // Ten of them, none with a seat.
+			return ProcessorUse{Count: 2, Ran: 0.5, Queued: 1.5, Taken: 0.8, Stolen: 0.4}
+		}
+		return ProcessorUse{Count: 2, Ran: 0.5, Queued: 1, Taken: 0.4}
+	})
+	if len(g.layout.ContendedHosts) != hosts/fewMarked {
+		t.Errorf("the marks are %v", g.layout.ContendedHosts)
 	}
 }
 

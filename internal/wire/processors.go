@@ -15,6 +15,8 @@ type ProcessorTimes struct {
 	// Worked and Stolen are those processors': how long they have run any program, and have waited for their hypervisor.
 	Worked time.Duration `json:"worked_ns"`
 	Stolen time.Duration `json:"stolen_ns"`
+	// Restarted says that the node had run before this process.
+	Restarted bool `json:"restarted,omitempty"`
 }
 
 // Since returns the times after an earlier reading. It reports false if the process has restarted or has other processors.

@@ -14,6 +14,10 @@ const (
 	useLook = time.Second
 	// minUsePeriod is the shortest time over which a node's times are turned into a use.
 	minUsePeriod = useLook * 3 / 4
+	// recoveryTime is how long a restarted node may be busy with its logs and with clients that return.
+	recoveryTime = time.Minute
+	// useLife is how long the use of a silent node counts, since a starved one misses a question now and then.
+	useLife = 5 * time.Second
 	// fullFrom is the share of a machine from which the slowest requests take several times as long.
 	fullFrom = 0.6
 )
@@ -27,7 +31,7 @@ func (seen *sighting) takeTimes(totals wire.ProcessorTimes) {
 	case t.Lived >= minUsePeriod:
 		period := t.Lived.Seconds()
 		seen.times, seen.use = totals, &placement.ProcessorUse{
-			Processors: t.Processors, Count: t.Count,
+			Processors: t.Processors, Count: t.Count, Recovering: totals.Restarted && totals.Lived < recoveryTime,
 			Ran: t.Ran.Seconds() / period, Queued: t.Queued.Seconds() / period,
 			Taken: t.Taken(), Stolen: t.Stolen.Seconds() / period / float64(t.Count),
 		}
@@ -39,7 +43,7 @@ func (seen *sighting) takeTimes(totals wire.ProcessorTimes) {
 func (s *Scout) gaugeHosts(now time.Time) {
 	uses := make(map[shard.NodeID]placement.ProcessorUse, len(s.nodes))
 	for node, seen := range s.nodes {
-		if seen.use != nil && seen.answered {
+		if seen.use != nil && s.Silence(node) < useLife {
 			uses[node] = *seen.use
 		}
 	}

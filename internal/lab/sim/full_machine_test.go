@@ -59,7 +59,7 @@ func TestAStarvedPrimaryLeavesARegionThatHasNoOtherHostAndReturns(t *testing.T) 
 		starve a 0s
 		during 20s primary!=a
 		contend a 0
-		within 100s primary=a
+		within 240s primary=a
 	`)
 }
 
@@ -81,7 +81,7 @@ func TestAPrimaryStaysWhereNoMachineIsMuchEmptier(t *testing.T) {
 		planner
 		load 50ms
 		starve a 200ms
-		contend * 5
+		contend * 7
 		contend a 9
 		during 20s epoch=1
 	`)

@@ -149,9 +149,9 @@ func (p *planner) Disk(shard.NodeID) placement.Disk { return placement.Disk{} }
 func (p *planner) Contention(host string) placement.Contention { return p.gauge.Contention(host) }
 func (p *planner) ContendedHosts() map[string]bool             { return p.contended }
 
-// uses gives each node that answers a tenth of a processor, on a machine that is otherwise idle or full.
+// uses gives each node that answers a fifth of a processor, on a machine that is otherwise idle or full.
 func (p *planner) uses() map[shard.NodeID]placement.ProcessorUse {
-	const ran = 0.1
+	const ran = 0.2
 	uses := map[shard.NodeID]placement.ProcessorUse{}
 	for _, n := range p.cluster.nodes {
 		if p.Answered(n.ID) {
