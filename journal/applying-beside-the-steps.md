@@ -1,7 +1,7 @@
 # A primary's lock holds less
 
 **Problem.** A primary gained nothing from a second core, since all of a write ran under its one lock: 7.5 µs on a busy machine, of which a quarter was applying. An entry of 30,000 members held every member's lock for 58 ms.
-The aims are 2.5 times Valkey's durable writes on 86 shards with 256 in flight, and 2 times with 4,096. **Both are missed.** [The manual](../docs/performance.md#beside-valkey) has the figures.
+The aims are 2.5 times Valkey's durable writes on 86 shards with 256 in flight, and 2 times with 4,096. **Both are missed.** [The manual](../docs/performance.md#writes) has the figures, which are those of the last kept row below.
 
 ## The design
 
