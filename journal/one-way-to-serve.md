@@ -23,6 +23,8 @@ That took a few dozen lines, and nearly all tests passed at once. **The wrong gu
 
 The three were measured only together. Two faults of memory came to light in the tests of overload, and had been a gateway's all along. A flow kept an answer alive while it waited for a slow client, so 500 such clients took 650 MiB, and now 150. And 1,000 mixed pipelines had a goroutine for nearly each read, so the deep flows now share 2,048.
 
+Pooling more often also showed that transactions of two connections could share an entry, and so a position. Transactions and scripts now stay out of the pools.
+
 What is left is real. Windows gave 64 connections a whole pipeline each while the others waited, and shed those after a second. Flows share the room evenly, so nothing is shed, but in a crowd of 1,000 each request carries about one write.
 
 **The order across shards still costs a commit for each change of shard.** No scheduler can change that: see [the proof](bugs/k47-shared-connection-falls-behind.md).
@@ -46,7 +48,25 @@ A gateway passes the reply to a query through as it came. It still decodes rows,
 
 ## The misses
 
-[The manual](../docs/performance.md#the-cost-of-reads) has the figures. The aims were half of Valkey's time for pipelined reads, a quarter for `HGETALL`, and 0.8 for a gateway. These profiles are from one core of a busy machine, with 64 connections and 32 `GET`s in flight on each.
+The aims were half of Valkey's time for pipelined reads, a quarter for `HGETALL`, 0.9 for thin connections, 1.0 for linearizable reads, and 0.8 for a gateway. Only a gateway's `HGETALL` meets its aim. [The manual](../docs/performance.md#the-cost-of-reads) has all medians.
+These are three alternating runs on six busy cores, beside 4,200 writes a second, as multiples of Valkey's time. They have 64 connections unless they say otherwise.
+
+| | Before (`d6edce03`) | After |
+|---|---|---|
+| `GET` | 0.66, 1.00, 1.34 | 0.64, 0.98, 1.11 |
+| `MGET` | 0.86, 0.93, 1.13 | 0.85, 0.90, 0.91 |
+| `HGETALL` | 0.63, 0.70, 0.74 | 0.30, 0.35, 0.39 |
+| Linearizable `GET` | 3.1, 3.8, 4.0 | 2.3, 2.5, 3.6 |
+| A gateway's `GET` | 1.8, 1.8, 2.0 | 1.1, 1.3, 1.7 |
+| A gateway's `HGETALL` | 7.2, 7.5, 15 | 0.39, 0.66, 0.77 |
+| `GET`, 8 connections | 1.5, 1.6, 2.0 | 1.6, 1.7, 2.5 |
+| 16 KiB, 8 connections | 3.5, 3.5, 5.7 | 3.7, 4.3, 5.2 |
+| A `SET` for every seven `GET`s | 9.2, 11, 12 | 9.8, 13, 13 |
+
+So **a node's `GET` and `MGET` gained nothing that these runs can show,** and the last three rows are no better or somewhat worse. A quiet machine gave the same picture for a slightly earlier build.
+There, unpinned under `valkey-benchmark` with 32 in flight, a follower's `CS.GET` fell from 4.0 to 4.5 µs to 2.3 to 2.5, and a gateway's `GET` from 5.4 to 7.4 µs to 3.8 to 3.9. Valkey took 1.1 to 1.9. One node on six cores has not been measured.
+
+These profiles are from one core of a busy machine, with 64 connections and 32 `GET`s in flight on each.
 
 | Share of the processor time | Node | Gateway |
 |---|---|---|
@@ -65,4 +85,4 @@ The kernel's part alone is about a third of Valkey's whole time at a node, and h
 - **Without pinning,** Go's scheduler takes a fifth of a node that gets one read at a time, in waking and parking threads.
 - **A write among the reads** costs more than it did, for the reasons in the first table. With order by shard, the linearizable reads behind it each join the flow.
 
-Measurements on shared cores have a trap. When other programs crowd the members, the planner moves the primaries to the idle follower that is being measured. `peers` now warns of that.
+Measurements on shared cores have a trap. When other programs crowd the members, the planner moves the primaries to the idle follower that is being measured. `peers` now pauses the planner, and warns if it happens all the same.
