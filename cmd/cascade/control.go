@@ -37,6 +37,7 @@ the first start's shape flags, or none of them.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			given := cmd.Flags().Changed
+			spec.AnyShards = !given("shards")
 			if !given("followers") {
 				spec.Followers = min(devcluster.DefaultFollowers, spec.Nodes-shard.FullSet)
 			} else {
@@ -75,7 +76,7 @@ the first start's shape flags, or none of them.`,
 	f.StringSliceVar(&member.Members, "members", nil, "every member's peer address, as `NAME=HOST:PORT,...` (default: only this one)")
 	f.StringSliceVar(&external, "etcd", nil, "run only the planner, in the etcd at these `addresses`")
 	f.IntVar(&spec.Nodes, "nodes", 0, "nodes to wait for before placing shards")
-	f.IntVar(&spec.Shards, "shards", devcluster.DefaultShards, "shards; fixed for the cluster's life")
+	f.IntVar(&spec.Shards, "shards", placement.DefaultShards, "shards; fixed for the cluster's life")
 	f.IntVar(&spec.Followers, "followers", 0, followersHelp)
 	f.IntVar(&spec.Fanout, "fanout", placement.DefaultFanout, "children of each node in a tree")
 	f.IntVar(&spec.SyncSets, "sync-sets", placement.DefaultSyncSets, "sync sets in each group of nodes")

@@ -16,6 +16,10 @@ const (
 	DefaultSyncSets = 1
 )
 
+// DefaultShards is for a cluster that is meant to last, since the number cannot change. It leaves room for dozens of
+// groups, and is the most that one sync set reviews in every tick. See journal/links-before-a-failover.md.
+const DefaultShards = 256
+
 // Spec is the shape that an operator asks for.
 type Spec struct {
 	Shards    int `json:"shards"`
@@ -34,6 +38,8 @@ type Spec struct {
 	// writes in one round trip to the nearest other region. It is off because it gains nothing for other keys, and costs
 	// a small cluster a sync set for each home. Turn it on where users write from several regions. See journal/homes.md.
 	Homes []shard.Region `json:"homes,omitempty"`
+	// AnyShards says that Shards is only a default, so a cluster that was made with another number keeps that.
+	AnyShards bool `json:"-"`
 }
 
 // WithDefaults fills in the fields that may be left zero.

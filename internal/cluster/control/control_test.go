@@ -259,6 +259,10 @@ func TestWatchOutlastsCompactionAndRestart(t *testing.T) {
 	if err := Serve(t.Context(), m); !errors.Is(err, ErrSpec) || !strings.Contains(err.Error(), "--shards 4, not 5") {
 		t.Fatalf("a contradicting restart gave %v", err)
 	}
+	m.Spec.AnyShards = true // As after an upgrade that has changed the default.
+	stop = serve(t, m)
+	readAll(t, c, 4)
+	stop()
 	m.Spec = nil
 	serve(t, m)
 	join(t, c, 3, 5)

@@ -128,6 +128,10 @@ func (p *planner) settle(ctx context.Context, want *placement.Spec) error {
 	if want == nil {
 		return nil
 	}
+	if want.AnyShards {
+		same := *want
+		same.Shards, want = p.spec.Shards, &same
+	}
 	if entryOf(values[2]) != nil && want.Shards == p.spec.Shards {
 		p.spec = want.WithDefaults()
 		replace := []clientv3.Op{clientv3.OpPut(specKey, marshal(p.spec)), clientv3.OpDelete(guessedKey)}
