@@ -31,4 +31,34 @@ The lag at p99 after the primary's death fell from 160 to 67 ms, and after the s
 | Any server's link may send 128 late writes at first | The gap fell as much, but a backlog on 60 links then held up the new writes. |
 | It may send as many late writes as new ones | The same, on fewer links. Only a backlog that is shorter than that now gets the allowance. |
 
-**What is left.** Of 1.7 s, 0.35 s is the latency of the oldest write from the furthest region, 0.7 s the patience, 0.15 s the swap, and 0.4 s the news of it and the write's trips.
+**What is left of those.** Of 1.7 s, 0.35 s is the latency of the oldest write from the furthest region, 0.7 s the patience, 0.15 s the swap, and 0.4 s the news of it and the write's trips.
+
+On 24 busy machines, one run with these changes and those of the same day had a gap of 1.9 s after the primary's loss of power, and 1.6 s after a secondary's pause.
+
+## Hundreds of shards
+
+On nine shared processors, 63 nodes had needed 0.3 s with 86 shards and 1.9 to 7.8 s with 349. The aim was 1.5 times the gap of 86 shards with 349, and 3 times with 1,024.
+
+A profile of the simulator's 63 nodes found no large item left for each shard and copy. A witness merged intents to find the withdrawn nodes, a new primary handled the late half of the answers to its claim,
+and the store's client encoded the same witnesses for each shard. Those are gone. A crowded node also woke the last quarter of 1,024 resting shards 16 at a time, which took up to 5 s on starved processors.
+None of the four was measured by itself, but for the last: nine starved nodes had three members again after 1.3, 1.7 and 1.8 s, against 1.3, 2.1 and 2.2.
+
+These runs had a quiet machine of 32 cores. Each build ran once for each number of shards, in turn, and each run has four failovers. Cells give the write gaps in milliseconds.
+
+```sh
+cascade bench --nodes 63 --shards 349 --regions 2 --wan deploy/regions.json --writes 4200 --reads 20000 --keys 20000 --fault kill-primary --faults 4 --fault-hold 1s
+```
+
+| Shards | `d6edce03` | Median | With this entry's changes | Median | Times that of 86 |
+|---|---|---|---|---|---|
+| 86 | 211, 225, 389, 204 | 218 | 202, 213, 387, 212 | 213 | |
+| 349 | 311, 293, 399, 311 | 311 | 261, 263, 264, 301 | 264 | 1.2 |
+| 1,024 | 648, 455, 654, 618 | 633 | 503, 528, 637, 563 | 546 | 2.6 |
+
+So both aims hold, and the build before just met them too. Most of the earlier ratios came from the shared processors. The gains of 15% are within the spread of single failovers.
+
+**One message for a cohort's inquiry and deposition was not built.** A frame already has each only once, and an answer costs its proposer about 1.5 µs for each shard. The work is still shards times copies, so starved machines still need seconds for 1,024 shards.
+The control store takes about 0.1 ms for each shard on a busy machine (`BenchmarkSwapOfACohort`).
+
+**`cascade control` now makes 256 shards by default.** That is the largest cohort which needs none of the rules for large ones. A member that starts without `--shards` keeps the stored number, or an upgrade would stop it.
+`cascade dev` stays at 16, since nobody grows such a cluster.
