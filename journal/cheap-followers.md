@@ -44,6 +44,8 @@ A leaf took 117 to 121 ms against 98 to 100, and the members 1.4 to 1.5 cores ag
 The runs with the crowd and with TLS were spoilt, since the host withheld six to eight of the 32 processors, and neither system held. With the crowd Cascade took 11.3 to 12.4 cores, with a lag p99 of 8 to 15 ms, and in one further run it fell far behind.
 So there is no fair figure for the crowd, and nothing shows that its aims are met.
 
+With 400 MB of data on nodes of `--memory 40MiB`, all of it in the page cache, a follower took 0.57, 0.57 and 0.49 cores for 10,000 reads a second. `d6edce03` took 0.44, 0.57 and 0.54, on the same busy machine.
+
 ## Reads without a lock
 
 A lookup took the shard's lock and the stripe's, and copied the row twice. Now each has a sequence count, and the row goes from the ring into the reply.
