@@ -1,7 +1,7 @@
 # A primary's lock holds less
 
 **Problem.** A primary gained nothing from a second core, since all of a write ran under its one lock: 7.5 µs on a busy machine, of which a quarter was applying. An entry of 30,000 members held every member's lock for 58 ms.
-The aims are 2.5 times Valkey's durable writes on 86 shards with 256 in flight, and 2 times with 4,096. **Both are missed.** [The manual](../docs/performance.md#writes) has the figures, which are those of the last kept row below.
+The aims are 2.5 times Valkey's durable writes on 86 shards with 256 in flight, and 2 times with 4,096. **Both are missed,** except the second with TLS, which halves Valkey's rate. [The manual](../docs/performance.md#writes) has the figures.
 
 ## The design
 
@@ -39,6 +39,11 @@ In a later set on a contended host, letting a batch of 24 skip the wait for the 
 `ZUNIONSTORE` of 30,000 members ran about 20 times in 5 s, on five busy cores. Before, each member had 14 to 18 steps of over 33 ms. Now the secondaries have none over 16 ms, and the primary had 0 and 2 over 33 ms.
 The slowest write of another shard went from 96 and 121 ms to 54 and 61, but as many took over 20 ms as before. They probably wait behind the large entry's frames and sync. A processor of its own for the applier changed nothing.
 A write that must read the same shard still waits for the whole entry, though no longer under the lock.
+
+**The manual's figures, of `441bf58e`, are a fifth below the last kept row,** while Valkey's are nearly the same. They are from another machine and shorter runs, and that build has many other changes, among them to how a node adds processors.
+The two builds were not run in turn, so a regression is not ruled out.
+
+In turn with `d6edce03`, one writer's p50 was 0.96, 1.33 and 1.04 ms against 0.91, 0.89 and 1.07. The host was contended during the 1.33. Eight writers made 5,187, 4,776 and 4,944 writes a second against 5,061, 5,611 and 5,069.
 
 ## What is left
 
