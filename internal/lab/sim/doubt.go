@@ -86,7 +86,9 @@ func (p *process) dropDoubtfulNote() {
 	if p.core.Sure() {
 		return
 	}
-	if p.node.disk.noted = nil; !p.mayDoubt() && p.ticksOfDoubt <= 0 {
+	p.node.disk.noted = nil
+	justWoke := p.node.signs.lastAt == p.cluster.now // It ends within that step.
+	if !p.mayDoubt() && p.ticksOfDoubt <= 0 && !justWoke {
 		p.cluster.failf("S19: %s gave up its note, and every copy has had a proof since it was last away", p.node.ID)
 	}
 }
