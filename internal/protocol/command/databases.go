@@ -24,6 +24,7 @@ func inDatabase(do func(*Runner, shard.Database) *wire.Refusal) action {
 		if database == 0 || r.Scripting.Guard == nil {
 			return ErrOnlyNumbered
 		}
+		r.Varies = true // Its key is also that of the empty name, whose version says nothing of the others.
 		return do(r, database)
 	}
 }

@@ -37,7 +37,7 @@ type Runner struct {
 	// Clock serves the commands that are Timed.
 	Clock     Clock
 	Scripting Scripting
-	// Varies says that the last command drew members at random or used the time, so that the same one may have another reply.
+	// Varies says that the last command drew members at random, or used the time or other keys, so that the same one may have another reply.
 	Varies bool
 
 	source Source

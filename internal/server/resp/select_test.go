@@ -78,6 +78,14 @@ var databasePlays = map[string]string{
 		FLUSHDB                       => +OK
 		RESET                         => +RESET
 		GET k@                        => 'zero'`,
+	"a collection with the empty name": `
+		SELECT @    => +OK
+		HSET "" f v => :1
+		DBSIZE      => :1
+		KEYS a      => []
+		SET a 1     => +OK
+		DBSIZE      => :2
+		KEYS a      => ['a']`,
 	"the longest key": `
 		SELECT @ => +OK
 		HSET ` + strings.Repeat("k", shard.MaxKeyBytes) + ` f ` + strings.Repeat("v", 2000) + ` => :1
