@@ -329,14 +329,23 @@ func findText(f frame) int {
 	return f.resultCount(start+1) + f.resultCount(end) + m.pushCaptures(0, start, end)
 }
 
+// searchPlainly looks for the pattern's head, and charges for each try of the rest. For a long string, strings.Index can take quadratic time.
 func (m *matcher) searchPlainly(from int) (start, end int) {
-	skipped := strings.Index(m.text[from:], m.pattern) // That takes linear time.
-	if skipped < 0 {
-		m.scan(len(m.text) - from)
-		return 0, noMatch
+	const headBytes = 16
+	head := m.pattern[:min(len(m.pattern), headBytes)]
+	for start = from; start+len(m.pattern) <= len(m.text); start++ {
+		skipped := strings.Index(m.text[start:], head)
+		if skipped < 0 {
+			m.scan(len(m.text) - start)
+			break
+		}
+		start += skipped
+		m.scan(skipped + len(m.pattern))
+		if strings.HasPrefix(m.text[start:], m.pattern) {
+			return start, start + len(m.pattern)
+		}
 	}
-	m.scan(skipped)
-	return from + skipped, from + skipped + len(m.pattern)
+	return 0, noMatch
 }
 
 func matchText(f frame) int {

@@ -100,7 +100,7 @@ func (r *rewriter) statement(block []ast.Stmt, statement ast.Stmt) []ast.Stmt {
 	case *ast.FuncDefStmt:
 		statement = r.assignment(definitionAsAssignment(s))
 	case *ast.LocalAssignStmt:
-		if f := loneFunction(s); f != nil { // It must stay as it is, or it would not see its own name.
+		if f := localFunction(s); f != nil { // It must stay as it is, or it would not see its own name.
 			r.locals = append(r.locals, s.Names...)
 			f.Stmts = r.function(f.ParList.Names, f.Stmts)
 			return append(block, callStatement(operate(s, opFunction)), s)
@@ -152,8 +152,10 @@ func (r *rewriter) isRedisCall(e ast.Expr) bool {
 	return isName && isText && table.Value == "redis" && key.Value == "call" && !slices.Contains(r.locals, "redis")
 }
 
-func loneFunction(s *ast.LocalAssignStmt) *ast.FunctionExpr {
-	if len(s.Names) != 1 || len(s.Exprs) != 1 {
+// localFunction returns the function of "local function f", and nil for "local f = function", which must not see its own name.
+// gopher-lua makes the same node of both, but notes the last line only of the first.
+func localFunction(s *ast.LocalAssignStmt) *ast.FunctionExpr {
+	if s.LastLine() == 0 {
 		return nil
 	}
 	f, _ := s.Exprs[0].(*ast.FunctionExpr)

@@ -26,10 +26,11 @@ const (
 type bench struct {
 	command.Elements
 	scratch command.Scratch
+	onTime  func() // It runs when a script asks for the time.
 }
 
 func newBench(t testing.TB) *bench {
-	b, in := new(bench), New(testBytes, 1<<20)
+	b, in := &bench{onTime: func() {}}, New(testBytes, 1<<20)
 	in.OnBug = func(err error) { t.Errorf("a panic: %v", err) }
 	b.scratch.Scripting = command.Scripting{Interpreter: in, Guard: b, Shards: 16}
 	return b
@@ -40,7 +41,7 @@ func (*bench) DeletedFrom([]byte, shard.Position) bool          { return false }
 func (*bench) Reach([]byte)                                     {}
 func (*bench) ReachAll(shard.Database)                          {}
 func (*bench) ListKeys(shard.Database, func([]byte, bool) bool) {}
-func (*bench) UseTime(bool)                                     {}
+func (b *bench) UseTime(bool)                                   { b.onTime() }
 
 // wordsOf returns the command by which every test runs a script.
 func wordsOf(source string) []string { return []string{"eval", source, "2", "{t}a", "{t}b", "x", "4"} }
@@ -131,6 +132,8 @@ var hogs = map[string]string{
 	"tiny numbers":     "while true do tonumber('4.9406564584124654e-324') end",
 	"printing":         "while true do local _=('%.99f'):format(1e308) end",
 	"printing tiny":    "while true do local _=('%.99e'):format(1e-308) end",
+	"long flags":       "local s='%'..('0'):rep(4e6) for i=1,300 do pcall(string.format,s,1) end",
+	"long width":       "local s='%'..('1'):rep(4e6) for i=1,300 do pcall(string.format,s,1) end",
 	"fmod":             "while true do math.fmod(1e308,3e-300) end",
 	"powers":           "while true do local _=1.001^1001 end",
 	"varargs":          "local function f(...) while true do select('#',...) end end f(unpack({},1,7000))",
@@ -143,6 +146,7 @@ var hogs = map[string]string{
 	"backtracking":     "return ('a'):rep(70):find(('a*'):rep(20)..'b')",
 	"long set":         "return ('a'):rep(1e6):find('['..('b'):rep(1e6)..']')",
 	"searching":        "local s=('a'):rep(4e6) while true do s:find('ab',1,true) end",
+	"near misses":      "local u='ab'..('x'):rep(15) return u:rep(2e5):find(u:rep(1e5)..'z',1,true)",
 	"replacing":        "return ('a'):rep(1e6):gsub('a',('b'):rep(1e6))",
 	"compiling":        "local s=('local _=1 '):rep(150) while true do loadstring(s) end",
 	"json out":         "local t={} for i=1,60 do t={t,t} end return cjson.encode(t)",
@@ -187,6 +191,27 @@ func TestNoScriptPassesItsBudget(t *testing.T) {
 		}
 		if reply, _ := b.eval("return select(2,pcall(type,KEYS))"); reply != "$5\r\ntable\r\n" {
 			t.Errorf("after %s, the next script got %q", name, reply)
+		}
+	}
+}
+
+// gopher-lua makes numbers in blocks of 32, and one that is kept would keep its whole block.
+func TestATableKeepsNoMoreThanItIsChargedFor(t *testing.T) {
+	const items = 50_000
+	for _, store := range []string{"t[i]=x", "t[i]=0 t[i]=x", "t[i]={x}"} {
+		b := newBench(t)
+		var heap []uint64
+		b.onTime = func() {
+			var stats runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&stats)
+			heap = append(heap, stats.HeapAlloc)
+		}
+		b.onTime()
+		b.eval(fmt.Sprintf("local t={} for i=1,%d do local x=i+.5 %s %s end redis.call('time') return #t", items, strings.Repeat("x=x+1 ", 31), store))
+		charged := slotBytes + strings.Count(store, "{")*(tableBytes+slotBytes)
+		if kept := int(heap[1]-heap[0]) / items; kept > charged {
+			t.Errorf("%s keeps %d bytes, and is charged for %d", store, kept, charged)
 		}
 	}
 }

@@ -100,6 +100,7 @@ func (f frame) cutConversion(text string) (c conversion, rest string) {
 	const mostFlags, mostDigits = 5, 2
 	cutNumber := func() int {
 		after := strings.TrimLeft(rest, "0123456789")
+		f.scan(len(rest) - len(after))
 		if len(rest)-len(after) > mostDigits {
 			f.fail("invalid format (width or precision too long)")
 		}
@@ -108,6 +109,7 @@ func (f frame) cutConversion(text string) (c conversion, rest string) {
 		return n
 	}
 	rest = strings.TrimLeft(text, "-+ #0")
+	f.scan(len(text) - len(rest))
 	if c.flags = text[:len(text)-len(rest)]; len(c.flags) > mostFlags {
 		f.fail("invalid format (repeated flags)")
 	}

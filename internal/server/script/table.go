@@ -94,6 +94,7 @@ func (f frame) set(table *lua.LTable, key, value lua.LValue) {
 		f.fail(readOnlyTable)
 	}
 	f.work(2)
+	value = detach(value)
 	switch t, place := insidesOf(table), placeOf(key); {
 	case place > 0 && place <= len(t.array):
 		t.array[place-1] = value
@@ -102,6 +103,14 @@ func (f frame) set(table *lua.LTable, key, value lua.LValue) {
 	default:
 		f.setField(table, key, value)
 	}
+}
+
+// detach copies a number that a table is to keep. gopher-lua makes them in blocks of 32, and one would keep its whole block.
+func detach(value lua.LValue) lua.LValue {
+	if n, is := value.(lua.LNumber); is {
+		return numberOf(float64(n))
+	}
+	return value
 }
 
 func (f frame) setItem(table *lua.LTable, n int, value lua.LValue) {
@@ -217,6 +226,9 @@ func adoptTable(f frame) int {
 		size += roomFor32
 	}
 	f.allocate(size)
+	for i, item := range t.array {
+		t.array[i] = detach(item)
+	}
 	if len(t.dict) == 0 {
 		return 1
 	}
