@@ -83,7 +83,7 @@ type ticket struct {
 	fences           int  // That its writes have raised.
 
 	early bool          // It is a read that started before all earlier commands had ended.
-	round shard.Instant // That of the sharedRead by which it was read, or zero.
+	round shard.Instant // That of the sharedRead by which it was read, or zero if none can use its answer.
 }
 
 // task is a job with its command.

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -231,6 +232,38 @@ func TestAReadThatWasOvertakenIsRepeated(t *testing.T) {
 			t.Errorf("%s, on the own copy: %d rounds gave %s", name, rounds, got)
 		}
 	}
+}
+
+// The first reply ends the first round. The reads of the busy key take two requests, of which the second begins
+// another round. The key is then written, and only after that is the first request repeated.
+func TestARepeatedReadIsNoNewerThanTheNextOfItsShard(t *testing.T) {
+	const first, slow, busy shard.ID = 0, 1, 2
+	const busyReads = maxFlowRows + 1
+	keyIn := func(id shard.ID) []byte { return shard.KeyIn(id, testShards) }
+	get := func(id shard.ID) string { return fmt.Sprintf("GET %s\r\n", keyIn(id)) }
+	f, answered, written := newFake(), make(chan struct{}), make(chan struct{})
+	f.apply(put(keyIn(busy), []byte("old"))[0])
+	var keysRead atomic.Int64
+	_, addr := f.serve(t, Options{Local: waitingCopy{f, func(req *wire.Request, _ shard.Instant, read func()) {
+		switch req.Shard {
+		case first:
+			f.apply(put(keyIn(first), []byte("recent"))[0])
+		case slow:
+			<-written
+		case busy:
+			<-answered
+		}
+		if read(); req.Shard == busy && keysRead.Add(int64(len(req.Keys))) == busyReads {
+			f.apply(put(keyIn(busy), []byte("new"))[0])
+			close(written)
+		}
+	}}})
+	reader := dial(t, addr)
+	reader.send(get(first) + get(slow) + strings.Repeat(get(busy), busyReads))
+	reader.receiveMany(1)
+	close(answered)
+	shown := slices.Compact(reader.receiveMany(1 + busyReads)[1:])
+	reader.expect("the busy key", strings.Join(shown, " "), "'new'")
 }
 
 func TestAReadSharesNoRoundAcrossAnotherCommand(t *testing.T) {

@@ -163,7 +163,8 @@ func (c *conn) takeInOrder(p *ticket) bool {
 }
 
 // readAgainInOrder follows a first command that was out of order. That one is read again, and so are those behind
-// it which would fail in the same way: the next ones of its shard, or all of a round that is over.
+// it which would fail in the same way: the next ones of its shard, or all of a round that is over,
+// each with the later ones of its shard.
 func (c *conn) readAgainInOrder() {
 	f := &c.flow
 	id := f.queue[0].jobs[0].shard
@@ -178,6 +179,9 @@ func (c *conn) readAgainInOrder() {
 		j := p.jobs[0]
 		if f.mix.varied && (j.shard != id || p.open > 0) {
 			break
+		}
+		if again[j.shard] != nil { // Its answer would be older than that of the read before it, even if it has yet to come.
+			p.round = 0
 		}
 		if p.open == 0 && (f.mix.varied || p.round != c.shared.at) {
 			again[j.shard] = append(again[j.shard], task{j, p})
