@@ -132,7 +132,8 @@ func (c *conn) finish(p *flight) {
 	t.flight, f.flights, f.rows = nil, f.flights-1, f.rows-p.rows
 	ran := p.tasks
 	if i := slices.IndexFunc(ran, func(t task) bool { return t.result.refusal == errNoRoom }); i >= 0 {
-		ran, t.waiting, t.lacking = ran[:i], slices.Concat(ran[i:], t.waiting), true
+		f.putBack(t, ran[i:]) // Earlier reads may have been put back meanwhile.
+		ran, t.lacking = ran[:i], true
 	}
 	for _, task := range ran {
 		task.of.take(task.job)

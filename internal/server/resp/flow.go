@@ -169,9 +169,9 @@ func (f *flow) trackOf(id shard.ID) *track {
 	return t
 }
 
-// putBack has a track run some reads again, each in the place in which it was sent.
-func (f *flow) putBack(t *track, reads []task) {
-	t.waiting = append(reads, t.waiting...)
+// putBack has a track run some jobs again, each in the place in which it was sent.
+func (f *flow) putBack(t *track, tasks []task) {
+	t.waiting = slices.Concat(tasks, t.waiting)
 	slices.SortStableFunc(t.waiting, func(a, b task) int { return cmp.Compare(a.at, b.at) })
 	if t.lacking {
 		t.lacking, f.ready = false, append(f.ready, t)

@@ -234,13 +234,15 @@ func TestAReadThatWasOvertakenIsRepeated(t *testing.T) {
 	}
 }
 
+func keyIn(id shard.ID) []byte { return shard.KeyIn(id, testShards) }
+
+func getIn(id shard.ID) string { return fmt.Sprintf("GET %s\r\n", keyIn(id)) }
+
 // The first reply ends the first round. The reads of the busy key take two requests, of which the second begins
 // another round. The key is then written, and only after that is the first request repeated.
 func TestARepeatedReadIsNoNewerThanTheNextOfItsShard(t *testing.T) {
 	const first, slow, busy shard.ID = 0, 1, 2
 	const busyReads = maxFlowRows + 1
-	keyIn := func(id shard.ID) []byte { return shard.KeyIn(id, testShards) }
-	get := func(id shard.ID) string { return fmt.Sprintf("GET %s\r\n", keyIn(id)) }
 	f, answered, written := newFake(), make(chan struct{}), make(chan struct{})
 	f.apply(put(keyIn(busy), []byte("old"))[0])
 	var keysRead atomic.Int64
@@ -259,11 +261,43 @@ func TestARepeatedReadIsNoNewerThanTheNextOfItsShard(t *testing.T) {
 		}
 	}}})
 	reader := dial(t, addr)
-	reader.send(get(first) + get(slow) + strings.Repeat(get(busy), busyReads))
+	reader.send(getIn(first) + getIn(slow) + strings.Repeat(getIn(busy), busyReads))
 	reader.receiveMany(1)
 	close(answered)
 	shown := slices.Compact(reader.receiveMany(1 + busyReads)[1:])
 	reader.expect("the busy key", strings.Join(shown, " "), "'new'")
+}
+
+// A shard's first request is to be repeated while its second is away. That one then finds no room for its answer.
+func TestAReadThatLacksRoomStaysBehindARepeatedOne(t *testing.T) {
+	const first, slow, busy shard.ID = 0, 1, 2
+	large := fmt.Appendf(nil, "{%s}large", keyIn(busy))
+	f, answered, away, repeated := newFake(), make(chan struct{}), make(chan struct{}), make(chan struct{})
+	f.apply(put(large, make([]byte, shard.MaxValueBytes))[0])
+	noteAway := sync.OnceFunc(func() { close(away) })
+	var slowReads atomic.Int32
+	_, addr := f.serve(t, Options{Memory: noLeases, SpoolDir: t.TempDir(), Local: waitingCopy{f, func(req *wire.Request, _ shard.Instant, read func()) {
+		switch {
+		case req.Shard == first:
+			f.apply(put(keyIn(first), []byte("recent"))[0])
+		case req.Shard == slow:
+			if <-away; slowReads.Add(1) == 2 {
+				close(repeated)
+			}
+		case slices.Equal(req.Keys[0], large):
+			noteAway()
+			<-repeated
+		default:
+			<-answered
+		}
+		read()
+	}}})
+	reader := dial(t, addr)
+	reader.send(getIn(first) + getIn(slow) + strings.Repeat(getIn(busy), maxFlowRows) + fmt.Sprintf("STRLEN %s\r\n", large))
+	reader.receiveMany(1)
+	close(answered)
+	shown := slices.Compact(reader.receiveMany(maxFlowRows + 2))
+	reader.expect("the rest", strings.Join(shown, " "), fmt.Sprintf("$-1 :%d", shard.MaxValueBytes))
 }
 
 func TestAReadSharesNoRoundAcrossAnotherCommand(t *testing.T) {
