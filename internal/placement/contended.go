@@ -22,7 +22,7 @@ const (
 	// leastUsual is about what a node has that fills a machine by itself.
 	leastUsual Contention = 1
 	// starvedFrom is where a host holds writes up for longer than a trip to another region does.
-	starvedFrom Contention = 16
+	starvedFrom Contention = 20
 	// stolenCharge makes the loss of a third of a host's time count as 2. Theft stops a thread that holds a lock too.
 	stolenCharge = 6
 	// ownFactor allows for the work that nodes cause outside their processes, as in interrupts and tunnels.
@@ -45,9 +45,15 @@ type ProcessorUse struct {
 	Recovering bool
 }
 
-// others returns the share of the processors that other programs and the hypervisor take.
-func (u ProcessorUse) others() float64 {
-	return max(u.Stolen, u.Taken-ownFactor*u.Ran/float64(max(u.Count, 1)))
+func (u ProcessorUse) own() float64 { return u.Ran / float64(max(u.Count, 1)) }
+
+// others returns the share of the processors that is taken, and not by the nodes' processes.
+func (u ProcessorUse) others() float64 { return max(u.Stolen, u.Taken-u.own()) }
+
+// surelyOthers returns the part of that which the nodes cannot have caused. What is not stolen counts half,
+// since a flood's packets can cost the kernel more than ownFactor allows.
+func (u ProcessorUse) surelyOthers() float64 {
+	return u.Stolen + max(0, u.Taken-u.Stolen-ownFactor*u.own())/2
 }
 
 func (u ProcessorUse) waits() float64 { return u.Queued / max(u.Ran, leastRan) }

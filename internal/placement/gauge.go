@@ -128,8 +128,7 @@ func (g *Gauge) follow(l *Layout, uses map[shard.NodeID]ProcessorUse, elapsed ti
 	newest, averages := map[string]strain{}, map[string]strain{} // By the name of the processors, so that each set counts once.
 	for host, h := range g.hosts {
 		if h.measured() {
-			// What is not stolen counts half, since a flood's packets can cost the kernel more than ownFactor allows.
-			h.average.approach(strain{(h.newest.others + h.use.Stolen) / 2, h.newest.contention}, elapsed)
+			h.average.approach(strain{h.use.surelyOthers(), h.newest.contention}, elapsed)
 			newest[h.use.Processors] = h.newest
 		}
 		averages[cmp.Or(h.use.Processors, host)] = h.average
@@ -139,9 +138,9 @@ func (g *Gauge) follow(l *Layout, uses map[shard.NodeID]ProcessorUse, elapsed ti
 	troubled := l.troubled(func(n shard.NodeID) bool { _, known := uses[n]; return !known })
 	for _, h := range g.hosts {
 		if h.newest.contention >= starvedFrom && h.newest.exceeds(usual, 1) && h.measured() && !troubled {
-			h.starvedFor += elapsed
+			h.starvedFor = min(h.starvedFor+elapsed, starvedAfter)
 		} else {
-			h.starvedFor = 0
+			h.starvedFor = max(h.starvedFor-elapsed, 0)
 		}
 	}
 	return usualStrain(slices.Collect(maps.Values(averages)))
