@@ -20,7 +20,7 @@ One group of 45 nodes in two emulated regions runs on three pairs of processors,
 | Each node's own waits for each second that it runs | A primary waits longer than a leaf on the same processors, so an even machine looks uneven. | Pooled instead, over the nodes that have the same kernel and affinity mask. |
 | The pool's waits alone | 13 to 15 beside the spinners, and 4 to 7 on the other pairs. In one run of two, nothing was marked in 28 s. | Too near the bar of 2. |
 | The kernel's pressure figure, or its waits by processor | The first ignores an affinity mask, and both count the waits of jobs of the lowest priority. | Not built. |
-| **The pool's waits, divided by the share of the processors that others leave** | 30 to 42, against 2 to 9, before the allowance for the kernel's work. Others took 0.55 to 0.68 of the starved pair, and 0.0 to 0.27 of the rest. | Chosen. |
+| **The pool's waits, divided by the share of the processors that others leave** | 30 to 42, against 2 to 9. Others took 0.55 to 0.68 of the starved pair, and 0.0 to 0.27 of the rest. | Chosen. |
 | Stolen time only as part of that share | A lone node on a host that loses a third hardly queues, so it stays under 1. | It is also charged by itself, at 6 times its share. |
 
 The weight of stolen time is a judgement. A machine cannot make its hypervisor steal, so only made-up readings and a replay have tested that part.
@@ -51,7 +51,18 @@ The second rule was tuned by replaying that run's samples through the gauge. A r
 |---|---|---|
 | The first, as it ran | 23 | Several |
 | Others must take 15% more than usual, on average or while the host starves. The nodes' work counts 1.5 times as their own. | 9, six of them in or just after a flood | 2 |
-| **Also, what is not stolen counts half in the average, and a silent host is not judged** | 3. The first lost half of its time to its hypervisor, and the other two starved late in the run. | None |
+| Also, what is not stolen counts half in the average, and a silent host is not judged | 3. The first lost half of its time to its hypervisor, and the other two starved late in the run. | None |
+| **The allowance applies only to the average, and a host starves from 20** | The same 3. From 18 there were 4, and from 22 only the first. | None, and one from 18 |
+
+With the allowance, spinning processes stood at about 21 against a bar of 16, and one run of three took 16 s to be marked. So the last row judges starvation without it. These are its runs of the test, three at a time on 30 processors, whose host stole up to 5%.
+
+| Runs | Seats moved | Failed requests | Write p99 beyond the trips, from 10 s on |
+|---|---|---|---|
+| Ten with spinners | Once each, within 4 to 8 s | None | 104, 121, 136, 141, 149, 159, 180, 203, 212 and 216 ms |
+| One without, of 190 s | **Once, after 62 s** | None | 80 ms |
+| Twelve with spinners and a fifth of the reads, on a crowded machine | Within 8 s in eleven, and not in 16 s in one | No write | Not comparable |
+
+The calm run kept no logs, so it is not known whether a burst of stolen time marked a pair, or the primary was busy for 40 s. No calm run of ten minutes has been made with this rule, and it has not run on separate machines.
 
 | Danger | Answer |
 |---|---|
