@@ -46,6 +46,12 @@ var errQueryAbandoned = wire.Refuse(wire.Unavailable, "the read was given up bef
 // sparingBudget is for a query's first try, which has no place in bulk, and so runs on any number of connections at once.
 var sparingBudget = command.Budget{Visits: 4096, Bytes: state.SparingBytes}
 
+// sparingScriptVisits keeps that try to about a millisecond for a script too, whose visits take the longest.
+// Whatever follows on its connection waits for it, and all the clients of a gateway share one.
+const sparingScriptVisits = 512
+
+func isScript(query shard.Command) bool { return len(query) > 0 && command.IsScript(query) }
+
 // query is state.Get for a request with queries. It puts the refusal of one that is too large, or whose ctx ends, in out.
 func (r *reads) query(ctx context.Context, req *wire.Request, out *wire.Response, arena *state.Arena) ([]shard.Row, shard.Position, error) {
 	q := queriers.Get().(*querier)
@@ -56,6 +62,8 @@ func (r *reads) query(ctx context.Context, req *wire.Request, out *wire.Response
 	if !arena.Sparing {
 		budget = command.ReadBudget()
 		budget.Abandoned = abandonment(ctx)
+	} else if slices.ContainsFunc(req.Queries, isScript) {
+		budget.Visits = sparingScriptVisits
 	}
 	rows, position, err := r.node.state.Read(req.Shard, req.Keys, out.Rows[:0], arena, &q.view, func() { q.run(req, budget) })
 	hideHeads(rows)

@@ -12,6 +12,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
+	"github.com/cascade-kv/cascade/internal/server/script"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/state"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -102,6 +103,18 @@ func TestAWaitingQueryIsChargedForItsArguments(t *testing.T) {
 	const size = 1 << 20
 	if got := chargeFor(&wire.Request{Verb: wire.Get, Keys: [][]byte{[]byte("k")}, Queries: []shard.Command{make([]byte, size)}}); got < size-placeBytes {
 		t.Errorf("a query of %d bytes is charged %d", size, got)
+	}
+}
+
+// A gateway's clients share its connection, and so wait for the first tries of each other's queries.
+func TestOnlyAShortScriptRunsInItsConnectionsLine(t *testing.T) {
+	n := nodeWithSet(t, []byte("set"))
+	n.scripts = script.New(1<<20, 1<<20)
+	for rounds, short := range map[int]bool{1000: true, 100_000: false} {
+		req := queryOf(fmt.Sprintf("eval_ro for--[[]]i=1,(%d)do--[[]]end 1 set", rounds))
+		if answered, large := n.reads.trySparing(req, clock.Now(), new(wire.Response), new(state.Arena)); answered != short || large == short {
+			t.Errorf("a script of %d rounds: answered %v, large %v", rounds, answered, large)
+		}
 	}
 }
 
