@@ -26,7 +26,19 @@ The rewrite turns indexing, assignment, concatenation, constructors, `#` and `..
 
 **The random comparison with Valkey found bugs in gopher-lua,** which no hand-written case had. `a = (x or y) and a` overwrote `a` too early, and a loop whose first instruction is a jump went astray.
 Reading its source showed three more: an error that `pcall` catches detaches the upvalues of the functions outside it, a `break` leaves those of inner blocks open, and several targets of an assignment are stored too early.
-The rewrite avoids four of them, and each `pcall` gets a thread of its own for the fifth. Its arithmetic turns `-0` into `0`, and that was left.
+The rewrite avoids four of them, and each `pcall` gets a thread of its own for the fifth. A sixth came from a case by hand: `local f = function` saw its own name.
+
+**Its arithmetic turns `-0` into `0`, and that was left.** Doing all arithmetic in operators keeps the sign, but a loop of it then took 7.7 to 8.8 ms against 1.5 to 2.3, and four times the budget. A token bucket's script took 10 to 12 µs against 7 to 11.
+And 4 of 20,000 random scripts still differed, since Lua 5.1 keeps one constant for both zeros, and which one depends on the order of the source.
+
+**A second search for free work** ran 58 more scripts against real processes.
+
+| Script | It took | Cause |
+|---|---|---|
+| A plain `find` of 1.7 MB, with near misses | Over 4.6 s | `strings.Index` is quadratic for those. Each try is now charged. |
+| A format of a million flags, in `pcall` | Over 4.6 s | Its error was charged, and the reading was not. |
+| Computed numbers kept in a table | 310 MiB on a node of 256, and now 129 | Each kept a block of 32 numbers alive. A table now takes a copy. |
+| 300 long reads through one gateway | 4.6 s for any other client's `SET`, and now 0.4 to 0.5 s | Each had a first try of 4,096 visits in the connection's line. A script now has 512. |
 
 ## Where a script runs
 
