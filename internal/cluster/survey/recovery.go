@@ -25,7 +25,7 @@ func (s *Survey) examineRecovery(f *findings, id shard.ID) {
 		advice = "This ends by itself once they have been silent for a minute. "
 	}
 	for _, node := range silent {
-		f.add(finding{Warning, NeedsAttention, "a recovery from a loss of power would wait for these silent nodes", advice + noRestoresAdvice}, node, id)
+		f.add(finding{Warning, NodeDown, "a recovery from a loss of power would wait for these silent nodes", advice + noRestoresAdvice}, node, id)
 	}
 }
 
