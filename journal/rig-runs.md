@@ -302,3 +302,29 @@ The last runs were short of processor time, on uneven machines. Batches are now 
 1. On the same machines, how much less busy are the servers in calm than with d6edce03, and how near are lag and writes to the plain pings?
 2. Do roles leave the hosts that lose the most time, and then stay, also through floods and losses of power?
 3. Are the three rows on faults and floods now met?
+
+### The run
+
+Builds d6edce03 and 0baa0757 ran in turn on the same machines, with 60,000 users. The median server was 51% busy and the primary's 83%. None of 103 million answers was wrong, and no snapshot was sent.
+Six recorders also ran, but their files were packed before they had ended, so they were not checked.
+
+| 30 s of calm | Servers' cores | The primary's lock is held | Writes beyond their trips, p50 | Excess lag p99 | Pings' p99 |
+|---|---|---|---|---|---|
+| d6edce03 | 10.8 | 52% | 37 ms | 61 ms | 45 ms |
+| 0baa0757 | 10.2 | 34% | 31 ms | 71 ms | 91 ms |
+
+**Separate machines gained only 5%,** where one machine gained about 15%. Here the primary's batches were already apart, since it waits for a processor, and a server still handles 35,000 packets a second. Those come mostly from the crowd's thin connections.
+
+| Event | Writes | Reads |
+|---|---|---|
+| The far secondary's machine pauses | A gap of 1.6 s | All in time |
+| The primary's loses power | A gap of 1.9 s | All in time |
+| Everything loses power, three times | The sync set was whole after about 6 s. Writes were prompt from 15, 18 and 26 s. | 99% from 14, 16 and about 23 s |
+| 100,200 writes a second, for a minute | 10,000 to 31,000 a second were confirmed. No role changed, and all was calm 2 s after. | All in time but for 20 s, in which the generators were up to 3 s late |
+
+**The first gauge of contention was useless here.** It marked three hosts of an idle cluster, ten in calm, and 23 of 24 after six minutes, and cleared none. A primary's own work marked its host within 20 s, so the seat went round its region.
+One machine had not shown that. The gauge was then changed to count only the time that others take.
+
+## Question: does the second gauge keep still?
+
+It was tuned on the last run's samples, which proves nothing. On new machines, how many hosts does it mark in ten calm minutes, and how often do seats move? And do independent records of failovers and losses of power pass, now that the paths of reads are new?
