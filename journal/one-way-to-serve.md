@@ -86,3 +86,12 @@ The kernel's part alone is about a third of Valkey's whole time at a node, and h
 - **A write among the reads** costs more than it did, for the reasons in the first table. With order by shard, the linearizable reads behind it each join the flow.
 
 Measurements on shared cores have a trap. When other programs crowd the members, the planner moves the primaries to the idle follower that is being measured. `peers` now pauses the planner, and warns if it happens all the same.
+
+## Two faults in the repeating of reads
+
+Random pipelines at real nodes and gateways, beside writers of the same keys, showed two faults that no test had. Both need a shard's linearizable reads to take two requests, which happens past 64 rows or when the last command comes in pieces.
+
+- **A key went backwards,** once in 900,000 linearizable reads. The first request was of a round that was over, so it was made again. The second had already been answered in the new round, and kept its older answer. A repeated read now takes the later ones of its shard with it. A least position for the round would have kept the values in order only after a recent one, and not the positions that `CS.GET` shows.
+- **A connection hung for good.** The second request found no room for its answer, and went back in front of the repeated reads, to wait for a turn that only they could give it. All jobs now go back by their place in the input.
+
+`TestOvertakenReadsShowOneOrderOfWrites` looks for more of the kind. Its first form drew each read's key afresh, and missed the first fault in 200 pipelines. With long runs on one shard it finds that in under a second.
