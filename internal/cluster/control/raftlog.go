@@ -69,10 +69,12 @@ func (m Member) checkLogEnd() error {
 		return err
 	}
 	applied, err := m.appliedIndex()
-	if err != nil || applied <= log.last {
+	short := fmt.Errorf("it has applied entry %d, and the log ends at %d", applied, log.last)
+	if m.lacksDatabase() && m.progress() >= elected { // etcd would build a new one from what is left of the log.
+		short = errors.New("it is empty, so nothing shows where the log should end")
+	} else if err != nil || applied <= log.last {
 		return err
 	}
-	short := fmt.Errorf("it has applied entry %d, and the log ends at %d", applied, log.last)
 	if len(m.Members) <= 1 {
 		return m.damaged(short)
 	}

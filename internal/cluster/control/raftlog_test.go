@@ -48,3 +48,15 @@ func TestAMemberWhoseLogWasCutShortJoinsAfresh(t *testing.T) {
 	s.start(1, 2)
 	s.awaitWhole()
 }
+
+// A repair of the file system can empty one file and shorten another. Nothing then shows how long the log was.
+func TestAMemberThatHasLostItsDatabaseTrustsNoLog(t *testing.T) {
+	t.Parallel()
+	m, _, stop := placed(t, 4)
+	stop()
+	cutLogInHalf(t, m)
+	must(t, os.Truncate(m.database(), 0))
+	if _, err := m.checkData(); !errors.Is(err, errDamagedDatabase) {
+		t.Errorf("got %v", err)
+	}
+}
