@@ -102,6 +102,7 @@ func (p *pool) followMembers(ctx context.Context) {
 				list.store = p.options.recognize(ctx, list.addrs)
 			}
 		case <-p.unsure:
+			p.dropStrangers(ctx)
 			list = p.listMembers(ctx)
 			p.listed.Store(new(list.addrs))
 		}

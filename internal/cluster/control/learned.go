@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"google.golang.org/grpc/connectivity"
 )
 
@@ -94,16 +95,48 @@ func (p *pool) add(ctx context.Context, addr string) {
 
 // dropUnlisted gives up the added members that have left the store.
 func (p *pool) dropUnlisted(list memberList) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	for _, e := range p.all() {
-		if !e.added || slices.Contains(list.addrs, e.addr()) || e.conn.GetState() == connectivity.Ready {
+		if e.added && !slices.Contains(list.addrs, e.addr()) && e.conn.GetState() != connectivity.Ready {
+			p.drop(e)
+		}
+	}
+}
+
+// dropStrangers gives up the added addresses that another store has taken over, as one may while a node is down.
+func (p *pool) dropStrangers(ctx context.Context) {
+	if !slices.ContainsFunc(p.all(), func(e *endpoint) bool { return e.added }) {
+		return
+	}
+	byStore := map[types.ID][]*endpoint{}
+	for _, e := range p.all() {
+		if e.conn.GetState() == connectivity.Ready {
+			store := e.listMembers(ctx).store
+			byStore[store] = append(byStore[store], e)
+		}
+	}
+	if delete(byStore, 0); len(byStore) < 2 {
+		return
+	}
+	for store, endpoints := range byStore {
+		if p.options.recognize(ctx, []string{endpoints[0].addr()}) != store {
 			continue
 		}
-		others := p.from(e)[1:]
-		p.endpoints.Store(&others)
-		p.preferred.CompareAndSwap(e, others[0])
-		p.answered.CompareAndSwap(e, others[0])
-		_ = e.conn.Close()
+		delete(byStore, store)
+		for _, e := range slices.Concat(slices.Collect(maps.Values(byStore))...) {
+			if e.added {
+				p.drop(e)
+			}
+		}
+		return
 	}
+}
+
+func (p *pool) drop(e *endpoint) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	others := p.from(e)[1:]
+	p.endpoints.Store(&others)
+	p.preferred.CompareAndSwap(e, others[0])
+	p.answered.CompareAndSwap(e, others[0])
+	_ = e.conn.Close()
 }

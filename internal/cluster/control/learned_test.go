@@ -1,6 +1,7 @@
 package control
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -67,4 +68,19 @@ func TestAClientAddsNoMemberTwiceAndDropsThoseThatHaveLeft(t *testing.T) {
 	alias := net.JoinHostPort("::ffff:"+host, port)
 	left := Learned{Given: []string{alias}, Added: []string{devclustertest.FreeAddr(t), devclustertest.FreeAddr(t)}}
 	dialLearner(t, cluster, left, alias).awaitAdded(t, s.members[1].Listen, s.members[2].Listen)
+}
+
+// While the client was down, a member has left, and another cluster's store has got its address.
+func TestAClientDropsAnAddedAddressThatLeadsToAnotherStore(t *testing.T) {
+	t.Parallel()
+	own, c, _ := placed(t, 1)
+	other, _, _ := placed(t, 1)
+	l := dialLearner(t, clusterOf(t, c), Learned{Given: []string{own.Listen}, Added: []string{other.Listen}}, own.Listen)
+	eventually(t, func() error {
+		if all := l.pool.all(); len(all) > 1 && all[1].listMembers(t.Context()).store == 0 {
+			return errors.New("it has not connected")
+		}
+		return nil
+	})
+	l.awaitAdded(t)
 }

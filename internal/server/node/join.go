@@ -24,10 +24,14 @@ func (n *node) join(ctx context.Context) (shard.BootID, error) {
 	if err := n.openFolder(); err != nil {
 		return 0, err
 	}
+	learned, err := n.learnedAddrs()
+	if err != nil {
+		return 0, err
+	}
 	n.store, err = control.Dial(control.Options{
 		Endpoints: n.Control, Dialer: n.controlDialer(), Credentials: n.credentials, Cluster: n.folder.Cluster(), Examines: true,
 		Machine: n.Machine, Frugal: mayBeFrugal(n.savedLayout(), n.ID), Logger: n.Logger,
-		Learned: n.learnedAddrs(), OnLearned: n.saveLearnedAddrs,
+		Learned: learned, OnLearned: n.saveLearnedAddrs,
 	})
 	if err != nil {
 		return 0, err

@@ -3,18 +3,24 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"errors"
 
 	"github.com/cascade-kv/cascade/internal/cluster/control"
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
+	"github.com/cascade-kv/cascade/internal/storage/folder"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 // learnedAddrs returns what earlier runs have learned of the control members. Without it, the node begins at --control.
-func (n *node) learnedAddrs() (learned control.Learned) {
+// A copied folder forgets them, since they may be those of a cluster that still runs elsewhere.
+func (n *node) learnedAddrs() (learned control.Learned, err error) {
 	if json.Unmarshal(n.folder.StoreAddrs(), &learned) != nil {
-		return control.Learned{}
+		return control.Learned{}, nil
 	}
-	return learned
+	if errors.Is(n.folder.Distrusted(), folder.ErrCopied) {
+		return control.Learned{}, n.folder.SaveStoreAddrs([]byte("{}"))
+	}
+	return learned, nil
 }
 
 func (n *node) saveLearnedAddrs(learned control.Learned) {
