@@ -38,7 +38,7 @@ So the counts stay. What can change is who is counted, and what is assumed.
 2. A swap from that config needs most of its members, or half of W. X counts for neither. A recovery counts the blind ones among the same W, so the two still meet.
 3. X can become a member only as a joiner, whom the intent names. It can become a witness only by an intent that has the new list. A recovery that finds either intent waits for X.
 4. So X's silence hides a write only if every node that saved that intent, and every node that saw a later epoch, has gone back with the store. To make those many, such a swap waits up to 1 s for all the followers in W, or in a large group for more than a recovery can do without.
-5. A rebuild of the store does not know W. It takes fewer than half of the holders for too few to have witnessed a swap. So half of W counts only if it makes half of the holders, with the excused nodes that answer. No swap has fewer witnesses than it had before.
+5. A rebuild of the store does not know W. It takes fewer than half of the holders for too few to have witnessed a swap. So half of W counts only if it makes half of the holders, with the excused nodes that answer. The holders may have changed since the rebuild's layout, so it must also make half of W with the nodes that are still excused. No swap then has fewer witnesses than before, unless excused nodes have left the layout.
 6. A wrong mark costs no safety, since steps 1 to 5 do not ask whether X is silent. `TestRandomExcuses` marks any nodes at random.
 
 **What it costs.**
@@ -55,6 +55,8 @@ So the counts stay. What can change is who is counted, and what is assumed.
 | Excuse after 5 s, or at once when a region is lost | Not built. It would shorten the exposure after a lost region. But regions that lose power in turn would then meet the second cost, and every rolling restart would store configs. |
 | Half of W is enough for a swap | A lone member could go on after an autoscaler. But the rebuild would trust a count that no longer holds. |
 
+A second reading found two gaps. Step 4 took only a longer list for a return, and so missed a node that came back as another was excused. Step 5 counted among today's holders alone, so three of nine could witness a swap once one had been removed or two added.
+
 **A wrong guess.** I first let every swap name the layout's witnesses. Under one seed of a hundred, a member recovered with a saved layout from before the mark. Its own intent named the dead nodes as the next witnesses, and all three members waited for them for good. Keeping the list in the recovery alone was not enough, since the swap that brings the other members back did the same. Now no repair adds witnesses.
 
 ## Without restores
@@ -68,7 +70,7 @@ The other way is to drop the assumption, which only an operator can do. `--no-sn
 3. A machine whose clock steps has not been resumed. Proofs of freshness have their own rules for stopped clocks, which do not change.
 4. Only a rebuild still needs intents. It goes on if at most one node is silent or has lost its disk, or if every member answers with its own. An intent on the proposer and on one more node that the old layout has meets both cases.
 
-**A hole in step 2.** etcd takes any missing end of its log for a torn write. A member whose log was cut short would have voted with it, and only the vouches caught that. It now compares the log with the entries that its database has applied, and joins afresh if it is shorter.
+**A hole in step 2.** etcd takes any missing end of its log for a torn write. A member whose log was cut short would have voted with it, and only the vouches caught that. It now compares the log with the entries that its database has applied, and joins afresh if it is shorter, or if the database is missing too.
 Damage that takes only entries which it had not yet applied, about those of its last 0.1 s, looks like a disk that lies about fsync. So a swap still gives the running nodes 2 s to show a later epoch. That time is no part of the argument. It also limits the harm of a wrong word.
 
 | Option | Result |

@@ -151,6 +151,28 @@ func TestS10ExcusingLowersNoCountThatARebuildReliesOn(t *testing.T) {
 	`)
 }
 
+// The rebuild may go by the layout from before the change.
+func TestS10AChangeOfHoldersLowersNoCountThatARebuildReliesOn(t *testing.T) {
+	for name, holders := range map[string]string{"a witness leaves": "b,c,f1,f2,f3,f4,f5,f6", "two nodes come": "*"} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, `
+				cluster nodes=11
+				holders a,b,c,f1,f2,f3,f4,f5,f6 *
+				advance 2s
+				crash f3 f4 f5 f6
+				excuse f3,f4,f5,f6
+				within 2s witnesses=a,b,c,f1,f2
+				advance 2s
+				crash a b
+				holders `+holders+` c,f1,f2,f7,f8
+				during 15s members=a,b,c
+				start f3
+				within 10s primary=c writable=yes
+			`)
+		})
+	}
+}
+
 func TestS10ANodeThatReturnsIsAWitnessAgain(t *testing.T) {
 	tell(t, twoOfFiveAreExcused+`
 		start f1 f2
@@ -165,6 +187,7 @@ func TestS10ANodeThatReturnsIsAWitnessAgain(t *testing.T) {
 func TestS10TheFollowersAreToldBeforeAnExcusedNodeJoins(t *testing.T) {
 	t.Run("as a member at once", func(t *testing.T) { tellOfAnUnseenReturn(t, "") })
 	t.Run("as a witness first", func(t *testing.T) { tellOfAnUnseenReturn(t, "excuse \n within 2s epoch=3") })
+	t.Run("in another's place", func(t *testing.T) { tellOfAnUnseenReturn(t, "excuse f3 \n within 2s epoch=3") })
 }
 
 func tellOfAnUnseenReturn(t *testing.T, then string) {

@@ -1,10 +1,6 @@
 package syncset
 
-import (
-	"slices"
-
-	"github.com/cascade-kv/cascade/internal/shard"
-)
+import "github.com/cascade-kv/cascade/internal/shard"
 
 // hasQuorum reports that enough nodes for a swap have done something (S10). atLeast tells whether so many of some nodes have.
 func (s *Set) hasQuorum(atLeast func(wanted int, of []shard.NodeID) bool) bool {
@@ -17,18 +13,18 @@ func (s *Set) hasQuorum(atLeast func(wanted int, of []shard.NodeID) bool) bool {
 		return false
 	}
 	// A recovery hears no excused node, so those do not count toward the first half. A rebuild of the
-	// control store does not know who was excused, so it needs the second.
-	all := s.roll().withExcused
-	if atLeast(witnessQuorum(list), list) && atLeast(witnessQuorum(all), all) {
+	// control store does not know who was excused, so it needs the others. Its layout may be an earlier one.
+	half := func(nodes []shard.NodeID) bool { return atLeast(witnessQuorum(nodes), nodes) }
+	r := s.roll()
+	if half(list) && half(r.withExcused) && half(r.earlier) {
 		return true
 	}
 	if !s.host.TrustsDisks {
 		return false
 	}
 	// Only a rebuild needs the intent then. It hears every member, or else all nodes but one.
-	earlier := slices.DeleteFunc(slices.Clone(all), func(node shard.NodeID) bool { return !s.host.Layout.Excused[node] })
 	self := []shard.NodeID{s.host.Self.Node}
-	return atLeast(1, self) && atLeast(shard.MinSet, union(union(list, earlier), self))
+	return atLeast(1, self) && atLeast(shard.MinSet, union(r.earlier, self))
 }
 
 // CouldWitness reports that some of a shard's holders, none of them members, are enough to let a swap go ahead (S10).

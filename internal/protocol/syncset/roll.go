@@ -16,7 +16,9 @@ type roll struct {
 	checkers   checkers
 	// withExcused is the witnesses, and the holders that were left out of them.
 	withExcused []shard.NodeID
-	next        shard.NodesDigest // Of the layout's witnesses.
+	// earlier is the witnesses, and the nodes that are still excused. It outlasts a change of the holders.
+	earlier []shard.NodeID
+	next    shard.NodesDigest // Of the layout's witnesses.
 }
 
 func (s *Set) roll() *roll {
@@ -27,9 +29,11 @@ func (s *Set) roll() *roll {
 	}
 	*r = roll{layout: s.host.Layout, witnesses: witnesses, informants: s.host.Layout.Keepers(s.copy.ID), checkers: s.listCheckers(witnesses)}
 	r.next, r.withExcused = shard.DigestOf(s.host.Layout.Witnesses(s.copy.ID)), witnesses
-	if holders := s.host.Layout.Holders(s.copy.ID); containsAll(holders, witnesses) {
+	holders := s.host.Layout.Holders(s.copy.ID)
+	if containsAll(holders, witnesses) {
 		r.withExcused = holders
 	}
+	r.earlier = union(witnesses, slices.DeleteFunc(slices.Clone(holders), func(node shard.NodeID) bool { return !s.host.Layout.Excused[node] }))
 	for _, node := range slices.Concat(shard.Nodes(s.copy.Config().Members), witnesses) {
 		if !slices.Contains(r.informants, node) {
 			r.informants = append(r.informants, node)
