@@ -16,7 +16,7 @@ F is a config, A is stored by a swap from F, and B is a rival of A.
 5. **A node reveals A,** until the next restart, in three cases.
    - It is A's primary, and the listed run has adopted A, or its log has A's first entry.
    - Its log has A's first entry, and shows it as committed.
-   - Enough nodes have **assented**, which says that they know of no rival. Those are the members of F and of A, every node that an assenting node's intent names, and all witnesses but the few that a large group may always do without. A node whose log reaches the epoch assents only if it can tell that this is A's.
+   - Enough nodes have **assented**, which says that they know of no rival. Those are the members of F and of A, every node that an assenting node's intent names, and all of F's witnesses but the few that a large group may always do without. Emptied ones count toward those few. A node whose log reaches the epoch assents only if it can tell that this is A's.
 6. **A control member answers no read of a config, and no swap, while it knows an unpaid [debt](debts-travel-with-raft.md).** It checks before and after the call. A client of an outside etcd reads a tentative config again, once it has examined most members as for a swap.
 
 With `--no-snapshot-restores` Raft forgets nothing, so no config is tentative, and any node reveals one from before the setting. A swap then waits for no vouches, so only a tentative swap may replace a hidden config.
@@ -47,6 +47,7 @@ A log that was trimmed past the first entry is judged by the members that its no
 
 - Swaps below feature level 5. The stored form is new, and `6e8a7280` could not read it.
 - A store that [goes back with no restart](bugs/store-goes-back-unnoticed.md), and an outside etcd whose paused leader answers a swap within its timeout.
+- A rival whose members have all gone back, and whose successor has only nodes that were neither F's witnesses nor joiners. The assents do not count a proposed config's witnesses, as S10 does. No story plays this.
 - A *node's* disk that is restored forward, into a history which was given up. Step 4 then fails, but so does every rule that trusts a log. The fault model has only disks that go back.
 
 ## What it costs
@@ -56,6 +57,17 @@ A log that was trimmed past the first entry is judged by the members that its no
 - A swap that replaces a hidden config takes two calls.
 - **A loss of power in the middle of a failover.** If every node returns, it needs no operator at any moment, which a test sweeps in steps of 0.5 ms. If the old primary stays away, it needed one until the swap had committed in the store. It now needs one until the new primary has synced its start entry, which is one reply and one fsync later.
   No rule can do without that. The nodes that return have the same disks as if the old primary had stored a rival with two followers, and the store had then revived this swap.
+- **Two primaries that die in turn, and a restart of the store,** [stop the shard](bugs/hidden-config-waits-for-dead-members.md).
+
+## What a second reading found
+
+| Mistake | Result | Fix |
+|---|---|---|
+| Assents were counted among the witnesses of the judge's own config, or of the layout. | A had excused the two followers that held B's writes. A was revealed without them once B's primary was restored. | The list is read from the store. If the swap did not know it, all holders stand in. |
+| An emptied witness counted as heard. | In a group of 15, four emptied nodes and three silent ones hid B. | An assent says whether its folder is intact. |
+| A node judged an answer by what it knew when that arrived. | It had learnt of a later epoch meanwhile, and accused a sound store. No sync set could change until a rebuild, although nothing was restored. | It reads again before it accuses. |
+
+The simulator could not find the last, since its nodes read and judge in one instant. `rescue/hidden_test.go` has it on real processes, with both ways to reveal a config.
 
 ## Options
 

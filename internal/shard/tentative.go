@@ -69,5 +69,11 @@ func (s Stored) Last() Config {
 	return s.Config
 }
 
-// Assents has the nodes that know of no rival to a hidden config, each with those that its intent names.
-type Assents map[NodeID][]NodeID
+// Assent is a node's word that it knows of no rival to a hidden config.
+type Assent struct {
+	Named   []NodeID `json:"named,omitempty"`   // By its intent.
+	Emptied bool     `json:"emptied,omitempty"` // Its folder may have lost what it knew.
+}
+
+// Assents has those of one shard.
+type Assents map[NodeID]Assent

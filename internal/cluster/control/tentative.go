@@ -31,7 +31,7 @@ import (
 const tentativeMark = "\n"
 
 // assentPrefix has, by shard and node, the last Restart after which the node knew of no rival to a hidden config.
-// The nodes of its intent follow.
+// Its shard.Assent follows.
 const assentPrefix = keyPrefix + "assents/"
 
 // replaced is the config that a tentative one took the place of.
@@ -156,13 +156,13 @@ func same(a, b shard.Config) bool { return a.Epoch == b.Epoch && !a.Rivals(b) }
 func assentsKey(id shard.ID) string { return shardKey(assentPrefix, id) + "/" }
 
 // Assent records that a node knows of no rival to the configs that some shards have had hidden since the
-// last Restart. intents has the nodes that it has seen named for each. It returns those shards' assents.
-func (c *Client) Assent(ctx context.Context, last Restart, node shard.NodeID, intents map[shard.ID][]shard.NodeID) (map[shard.ID]shard.Assents, error) {
+// last Restart. It returns those shards' assents.
+func (c *Client) Assent(ctx context.Context, last Restart, node shard.NodeID, own map[shard.ID]shard.Assent) (map[shard.ID]shard.Assents, error) {
 	all := map[shard.ID]shard.Assents{}
-	for some := range slices.Chunk(slices.Sorted(maps.Keys(intents)), maxTxnShards/2) {
+	for some := range slices.Chunk(slices.Sorted(maps.Keys(own)), maxTxnShards/2) {
 		var ops []clientv3.Op
 		for _, id := range some {
-			put := clientv3.OpPut(assentsKey(id)+string(node), marshal(assent{last, intents[id]}))
+			put := clientv3.OpPut(assentsKey(id)+string(node), marshal(assent{last, own[id]}))
 			ops = append(ops, clientv3.OpTxn([]clientv3.Cmp{last.latest()}, []clientv3.Op{put}, nil), clientv3.OpGet(assentsKey(id), clientv3.WithPrefix()))
 		}
 		reply, err := c.guard(ctx, c.pool.queue, ops...)
@@ -177,8 +177,8 @@ func (c *Client) Assent(ctx context.Context, last Restart, node shard.NodeID, in
 }
 
 type assent struct {
-	Restart Restart        `json:"restart"`
-	Named   []shard.NodeID `json:"named,omitempty"`
+	Restart Restart `json:"restart"`
+	shard.Assent
 }
 
 // assentsIn leaves out what it cannot read. That only keeps a config hidden.
@@ -187,7 +187,7 @@ func assentsIn(kvs []*mvccpb.KeyValue, id shard.ID, last Restart) shard.Assents 
 	for _, kv := range kvs {
 		var one assent
 		if json.Unmarshal(kv.Value, &one) == nil && one.Restart == last {
-			assents[shard.NodeID(kv.Key[len(assentsKey(id)):])] = one.Named
+			assents[shard.NodeID(kv.Key[len(assentsKey(id)):])] = one.Assent
 		}
 	}
 	return assents

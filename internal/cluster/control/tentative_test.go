@@ -101,12 +101,13 @@ func TestTheWitnessesOfAReplacedConfigCanBeRead(t *testing.T) {
 func TestAssentsCountForOneRestart(t *testing.T) {
 	t.Parallel()
 	c, _, last := swapAndRestart(t, func(*Swap) {})
-	_, err := c.Assent(t.Context(), "an earlier restart", "x", map[shard.ID][]shard.NodeID{1: nil})
+	_, err := c.Assent(t.Context(), "an earlier restart", "x", map[shard.ID]shard.Assent{1: {}})
 	must(t, err)
-	_, err = c.Assent(t.Context(), last, "y", map[shard.ID][]shard.NodeID{1: {"j"}, 2: nil})
+	ofY := shard.Assent{Named: []shard.NodeID{"j"}, Emptied: true}
+	_, err = c.Assent(t.Context(), last, "y", map[shard.ID]shard.Assent{1: ofY, 2: {}})
 	must(t, err)
-	got, err := c.Assent(t.Context(), last, "z", map[shard.ID][]shard.NodeID{1: nil})
-	if must(t, err); !reflect.DeepEqual(got, map[shard.ID]shard.Assents{1: {"y": {"j"}, "z": nil}}) {
+	got, err := c.Assent(t.Context(), last, "z", map[shard.ID]shard.Assent{1: {}})
+	if must(t, err); !reflect.DeepEqual(got, map[shard.ID]shard.Assents{1: {"y": ofY, "z": {}}}) {
 		t.Errorf("got %+v", got)
 	}
 }

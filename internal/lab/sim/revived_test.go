@@ -2,8 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 )
 
 // Nobody hears of a's swap.
@@ -155,6 +158,71 @@ func TestS20NoMomentOfAFailoverLeavesAConfigHidden(t *testing.T) {
 			start *
 			within 10s writable=yes store=sound
 		`, after))
+		})
+	}
+}
+
+// The revived config has excused the only nodes that still know of its rival.
+func TestS20TheWitnessesOfTheReplacedConfigMustAssent(t *testing.T) {
+	excusing := strings.Replace(unheardSwap, "store parks", "backup c \n store parks \n excuse f1,f2", 1)
+	tell(t, excusing+"rewind-store 1"+storedRival+`
+		crash *
+		rollback-silently c
+		revive-swap
+		mend
+		start a b c f3 f4
+		during 20s store=hiding
+		start f1 f2
+		within 3s store=lost
+	`)
+}
+
+// A group of 15 may do without three witnesses, but not if the others that knew of the rival have been emptied.
+func TestS20AnEmptiedWitnessDoesNotSpeakForASilentOne(t *testing.T) {
+	const first, second = "a,b,f7,f8,f9,f10,f11,f12", "c,f1,f2,f3,f4,f5,f6"
+	tell(t, `
+		cluster nodes=15
+		cut-store `+second+`
+		store parks
+		cut `+first+` `+second+`
+		within 5s parked=yes
+		mute-store `+first+`
+		store up
+		within 5s epoch=2
+		rewind-store 1
+		cut-store `+first+`
+		mend-store `+second+`
+		within 15s members=c,f5,f6 writable=yes
+		put k=v                  => confirmed
+		crash `+second+`
+		wipe c f1 f2 f3
+		revive-swap
+		mend
+		start c f1 f2 f3
+		during 20s store=hiding
+	`)
+}
+
+// Nobody who is left can show that b's config has taken effect, and the replaced one has lost two members.
+func TestAShardOutlivesTwoPrimariesAndARestartOfTheStore(t *testing.T) {
+	for name, story := range map[string]string{
+		"the second has logged nothing": `
+			drop b * Append Feed
+			crash a
+			within 3s epoch=2 c.config=current
+			store down`,
+		"the store was down for longer than the log reaches": `
+			trim-log *
+			crash a
+			within 3s primary=b writable=yes
+			store down
+			load 10ms
+			advance 20s`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			setUp := "cluster nodes=7" + story + "\n crash b \n mend \n store up \n restart-store"
+			tellOfWait(t, knownbug.Always(t, "hidden-config-waits-for-dead-members", unmetClaim), setUp,
+				"within 10s primary!=b writable=yes", "advance 10s \n start a b \n within 10s writable=yes generation=0")
 		})
 	}
 }

@@ -49,6 +49,7 @@ var nodeCommands = map[string]func(*node){
 	"flush":       func(n *node) { n.disk.flushState() },
 	"never-flush": func(n *node) { n.disk.flushes = 0 },
 	"keep-log":    func(n *node) { n.disk.keep = keepAll },
+	"trim-log":    func(n *node) { n.disk.keep = 0 },
 	"cut-store":   func(n *node) { n.storeCut = true },
 	"mute-store":  func(n *node) { n.storeDeaf = true },
 	"mend-store":  func(n *node) { n.storeCut, n.storeDeaf = false, false },

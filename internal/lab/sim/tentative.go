@@ -127,7 +127,8 @@ func (p *process) judgeHidden(id shard.ID) {
 		if t.assentsTo != s.inQuestion {
 			t.assents, t.assentsTo = shard.Assents{}, s.inQuestion
 		}
-		if t.assents[p.node.ID] = p.core.Named(stored); !p.core.AwaitsAssents(stored, t.assents) {
+		t.assents[p.node.ID] = p.core.Assent(stored)
+		if !p.core.AwaitsAssents(stored, s.storedWitnesses(id, stored.Config.Epoch), t.assents) {
 			s.reveal(p, t)
 		}
 	case core.Abstains:

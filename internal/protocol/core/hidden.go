@@ -46,16 +46,19 @@ func (c *Core) Judge(stored shard.Stored, logged replica.FirstEntry) Verdict {
 	return Assents
 }
 
-// Named returns the nodes that may know of a swap of the config that the store answers with, or of a later one.
-func (c *Core) Named(stored shard.Stored) []shard.NodeID {
+// Assent returns what goes with the verdict Assents. It names the nodes that may know of a swap of
+// the config that the store answers with, or of a later one.
+func (c *Core) Assent(stored shard.Stored) shard.Assent {
+	assent := shard.Assent{Emptied: !c.host.Witness.Intact()}
 	if intent := c.host.Witness.Intent(stored.Config.Shard); intent.Epoch >= stored.Config.Epoch {
-		return intent.Nodes
+		assent.Named = intent.Nodes
 	}
-	return nil
+	return assent
 }
 
 // AwaitsAssents reports that a rival of a hidden config may have taken effect without these nodes' knowledge.
-func (c *Core) AwaitsAssents(stored shard.Stored, assents shard.Assents) bool {
+// listed is what the store gives for the witnesses of the config that it answers with.
+func (c *Core) AwaitsAssents(stored shard.Stored, listed shard.Witnesses, assents shard.Assents) bool {
 	u := c.unit(stored.Config.Shard)
-	return u == nil || u.set.AwaitsAssents(stored, assents)
+	return u == nil || u.set.AwaitsAssents(stored, listed, assents)
 }

@@ -34,7 +34,7 @@ func (p *primary) settle() {
 
 // AwaitsAssents reports that a rival of a hidden config may have taken effect without these nodes' knowledge.
 // It would have been proposed by a member, and its joiners would be named by an intent.
-func (s *Set) AwaitsAssents(stored shard.Stored, assents shard.Assents) bool {
+func (s *Set) AwaitsAssents(stored shard.Stored, listed shard.Witnesses, assents shard.Assents) bool {
 	silent := func(node shard.NodeID) bool {
 		_, assented := assents[node]
 		return !assented && !s.host.Layout.GivenUp(node)
@@ -44,12 +44,17 @@ func (s *Set) AwaitsAssents(stored shard.Stored, assents shard.Assents) bool {
 			return true
 		}
 	}
-	for _, named := range assents {
-		if slices.ContainsFunc(named, silent) {
+	for _, assent := range assents {
+		if slices.ContainsFunc(assent.Named, silent) {
 			return true
 		}
 	}
-	// Any of those disks may have gone back, and then only the followers have that intent.
-	witnesses, _ := s.witnessList()
-	return count(witnesses, silent) > max(0, dispensable(witnesses))
+	// Any of those disks may have gone back, and then only the replaced config's witnesses have that intent.
+	// The hidden config and the layout may since have excused just those.
+	witnesses := listed.Nodes
+	if listed.Epoch != stored.Config.Epoch || len(witnesses) == 0 {
+		witnesses = union(s.host.Layout.Holders(s.copy.ID), witnesses)
+	}
+	unheard := func(node shard.NodeID) bool { return silent(node) || assents[node].Emptied }
+	return slices.ContainsFunc(witnesses, silent) && count(witnesses, unheard) > dispensable(witnesses)
 }

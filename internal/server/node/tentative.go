@@ -67,36 +67,69 @@ func (n *node) readConfigs(ctx context.Context, batch []shard.Config) ([]shard.C
 
 // judgeHidden returns the hidden configs that no rival can have come before. The node must have heard of restart before it read them.
 func (n *node) judgeHidden(ctx context.Context, restart control.Restart, hidden []shard.Stored) (proved []shard.Config, err error) {
-	floor, intents := n.store.Floor(), map[shard.ID][]shard.NodeID{}
+	floor, own := n.store.Floor(), map[shard.ID]shard.Assent{}
+	var assented []shard.Stored
 	for _, one := range hidden {
 		id, verdict := one.Hidden.Shard, core.Abstains
 		logged := replica.FindFirstEntry(n.log, id, one.Hidden.Epoch)
-		var named []shard.NodeID
-		n.engine.step(func(c *core.Core) { verdict, named = c.Judge(one, logged), c.Named(one) })
+		var assent shard.Assent
+		n.engine.step(func(c *core.Core) { verdict, assent = c.Judge(one, logged), c.Assent(one) })
 		switch verdict {
 		case core.Contradicts:
-			reason := fmt.Sprintf("it has a config for epoch %d of shard %d that %s knows to be out of date", one.Hidden.Epoch, id, n.ID)
-			n.store.Accuse(floor, reason)
-			return nil, fmt.Errorf("%w: %s", control.ErrLost, reason)
+			return nil, n.accuseIfStillStored(ctx, floor, one.Hidden)
 		case core.Proves:
 			proved = append(proved, one.Hidden)
 		case core.Assents:
-			intents[id] = named
+			own[id], assented = assent, append(assented, one)
 		case core.Abstains:
 		}
 	}
-	if len(intents) == 0 || !n.vouching.hadTime() { // Usually a primary reveals its configs first.
+	if assented == nil || !n.vouching.hadTime() { // Usually a primary reveals its configs first.
 		return proved, nil
 	}
-	assents, err := n.store.Assent(ctx, restart, n.ID, intents)
+	agreed, err := n.assent(ctx, restart, assented, own)
+	return append(proved, agreed...), err
+}
+
+// accuseIfStillStored reads again, since the node may have learnt of a sound store's later config while the first answer was on its way.
+func (n *node) accuseIfStillStored(ctx context.Context, floor shard.Epoch, outdated shard.Config) error {
+	last, err := n.store.LastConfigs(ctx, []shard.ID{outdated.Shard})
+	if err != nil {
+		return err
+	}
+	if last[0].Epoch != outdated.Epoch || last[0].Rivals(outdated) {
+		return errHidden // The caller asks again.
+	}
+	reason := fmt.Sprintf("it has a config for epoch %d of shard %d that %s knows to be out of date", outdated.Epoch, outdated.Shard, n.ID)
+	n.store.Accuse(floor, reason)
+	return fmt.Errorf("%w: %s", control.ErrLost, reason)
+}
+
+// assent records the node's own assents to some hidden configs, and returns those that then have enough.
+func (n *node) assent(ctx context.Context, restart control.Restart, hidden []shard.Stored, own map[shard.ID]shard.Assent) (agreed []shard.Config, err error) {
+	assents, err := n.store.Assent(ctx, restart, n.ID, own)
+	if err != nil {
+		return nil, err
+	}
+	ids := make([]shard.ID, len(hidden))
+	for i, one := range hidden {
+		ids[i] = one.Hidden.Shard
+	}
+	lists, err := n.store.ReadWitnesses(ctx, ids)
+	if err == nil {
+		lists, err = n.store.ReplacedWitnesses(ctx, ids, lists)
+	}
+	if err != nil {
+		return nil, err
+	}
 	n.engine.step(func(c *core.Core) {
-		for _, one := range hidden {
-			if given, asked := assents[one.Hidden.Shard]; asked && !c.AwaitsAssents(one, given) {
-				proved = append(proved, one.Hidden)
+		for i, one := range hidden {
+			if !c.AwaitsAssents(one, lists[i], assents[ids[i]]) {
+				agreed = append(agreed, one.Hidden)
 			}
 		}
 	})
-	return proved, err
+	return agreed, nil
 }
 
 // withReplacedWitnesses changes the lists that are later than the epochs asked for, if those are of hidden configs.
