@@ -10,6 +10,8 @@ Status: fixed.
 
 **Fix.** A run also remembers where its log ended while it was no member and had no doubt. That counts once a config lists the same run. It must not count for an earlier run, whose disk may have gone back before this one was fed.
 
-**What is left.** In that seed the node got the commits after its clock had stepped. It may then have been resumed from before them, so the wait is [the forced one](clock-step-and-one-death-strand-a-shard.md). The simulator's operator now ends it.
+**A wrong guess.** The seed still failed after that fix. The node was thought to have got its commits after the step, and the simulator's operator was allowed to end the wait whenever the node itself said so.
+The trace shows the last commit half a second before the step. The node had been fed it as a follower, and noted its log only when it asked for a sync, which a follower does not. It now does so in every step that changes the copy.
+The operator now goes by the simulator's own record of the log at the absence, so that seed fails without this. Commits that do come after the step are [an open bug](member-fed-after-an-absence.md).
 
-**Test.** `TestAJoinerThatWasAwayRecoversBesideTwoDamagedDisks`.
+**Tests.** `TestAJoinerThatWasAwayRecoversBesideTwoDamagedDisks` and `TestAFollowerThatWasAwayRecoversWithWhatItWasFedBefore`.

@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+)
 
 // It draws a new boot (S19), and must not take the commits that it had as a joiner for ones that its disk lacked.
 func TestAJoinerThatWasAwayRecoversBesideTwoDamagedDisks(t *testing.T) {
@@ -26,3 +30,52 @@ func TestAJoinerThatWasAwayRecoversBesideTwoDamagedDisks(t *testing.T) {
 		get primary k 0s         => !absent
 	`)
 }
+
+// A follower asks for no fsync of what it is fed.
+func TestAFollowerThatWasAwayRecoversWithWhatItWasFedBefore(t *testing.T) {
+	tell(t, followerThatCannotJoin+`
+		put k=v                  => confirmed
+		get c k 0s               => v
+		drop a,b c Append Proof
+		was-away c
+	`+joinsAndIsLeftAlone+`
+		within 20s writable=yes generation=0
+		get primary k 0s         => v
+	`)
+}
+
+// Only an accepted loss ends the wait, although c has every commit.
+func TestAMemberThatWasFedAfterAnAbsenceRecoversItsShard(t *testing.T) {
+	tellOfWait(t, knownbug.Always(t, "member-fed-after-an-absence", unmetClaim), followerThatCannotJoin+`
+		drop a,b c Append Proof
+		was-away c
+		put k=v                  => confirmed
+		advance 100ms
+	`+joinsAndIsLeftAlone, "within 20s writable=yes generation=0", `
+		advance 20s
+		rescue                   => promoted
+		within 10s writable=yes
+		get primary k 0s         => v
+	`)
+}
+
+const followerThatCannotJoin = `
+	cluster nodes=3
+	kill c
+	within 5s members=a,b
+	drop a c Append
+	start c
+	within 5s c.serving=yes
+`
+
+const joinsAndIsLeftAlone = `
+	drop a,b c Proof
+	within 10s members=a,b,c
+	cut c a,b
+	put other=v              => pending
+	advance 10ms
+	crash a b
+	lose-boots a b
+	mend
+	start a b
+`

@@ -49,7 +49,7 @@ func (n *node) rewind() {
 func (n *node) wasAway() {
 	p := n.process
 	p.input(func() {
-		n.signs.lastAt = n.cluster.now
+		n.seemAway()
 		p.core.WasAway()
 	})
 }
@@ -80,12 +80,23 @@ func (n *node) garble(id shard.ID, depth float64) {
 		return
 	}
 	victim := &log.entries[len(log.entries)-1-int(depth*float64(log.last()-state.Position))]
+	n.garbleEntry(id, victim)
+	d.garbled = true
+}
+
+// garbleApplied changes the first entry of a stopped node's log. No start replays it once the state has passed it.
+func (n *node) garbleApplied(id shard.ID) {
+	n.disk.syncTo(n.disk.end())
+	n.garbleEntry(id, &n.disk.durableLogs[id].entries[0])
+}
+
+func (n *node) garbleEntry(id shard.ID, victim *shard.Entry) {
 	n.cluster.logf("%s shard %d: has %s garbled", n.ID, id, describePoint(victim.Point))
 	raw := slices.Clone(victim.Bytes())
 	raw[0]++ // Unlike a flip, doing this twice does not undo it.
 	*victim, _ = shard.ParseEntry(raw)
-	d.keepUnsynced(0)
-	d.garbled, d.corrupted = true, true
+	n.disk.keepUnsynced(0)
+	n.disk.corrupted = true
 }
 
 // forge replaces the last committed entry with another that chains just as well,

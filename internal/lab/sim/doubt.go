@@ -17,27 +17,50 @@ const noticedWithin = 3 * time.Second
 type signs struct {
 	lastAt   moment // Zero if there was none.
 	wallSkew time.Duration
+	sureLogs map[shard.ID]shard.Point // Where each log ended at the first sign since its copy's last proof.
+}
+
+// seemAway records a sign. It must come before the process takes anything in.
+func (n *node) seemAway() {
+	logs := map[shard.ID]shard.Point{}
+	for _, t := range n.cluster.truths {
+		old, known := n.signs.sureLogs[t.id]
+		switch log := &n.disk.logs[t.id]; {
+		case known && n.process != nil && n.process.mayDoubtCopy(n.process.published[t.id]):
+			logs[t.id] = old
+		case !n.layout.TrustsDisks():
+			logs[t.id] = log.pointAt(log.last())
+		}
+	}
+	n.signs.lastAt, n.signs.sureLogs = n.cluster.now, logs
 }
 
 // noteSigns comes with each reading of the wall clock.
 func (n *node) noteSigns() {
 	if n.wallSkew-n.signs.wallSkew > shard.AwayAfter/2 {
-		n.signs.lastAt = n.cluster.now
+		n.seemAway()
 	}
 	n.signs.wallSkew = n.wallSkew
 }
 
 // mayDoubt reports that some copy of a process has had no proof since the last sign.
 func (p *process) mayDoubt() bool {
+	return p.node.signs.lastAt > p.startedAt && slices.ContainsFunc(p.published, p.mayDoubtCopy)
+}
+
+func (p *process) mayDoubtCopy(shown published) bool {
 	at := p.node.signs.lastAt
-	return at > p.startedAt && slices.ContainsFunc(p.published, func(shown published) bool {
-		return shown.held && (shown.proven.Anchor == 0 || p.clock.when(shown.proven.Anchor) < at.add(noticedWithin))
-	})
+	return at > p.startedAt && shown.held && (shown.proven.Anchor == 0 || p.clock.when(shown.proven.Anchor) < at.add(noticedWithin))
+}
+
+// hasCauseToDoubt also covers the step that follows a sign, in which a node with no copy doubts too.
+func (p *process) hasCauseToDoubt() bool {
+	return p.mayDoubt() || p.node.signs.lastAt == p.cluster.now
 }
 
 // noteDoubt follows a step. A node reviews its doubts only on its ticks.
 func (p *process) noteDoubt() {
-	if p.mayDoubt() || p.node.signs.lastAt == p.cluster.now { // A node with no copy doubts too, until its next tick.
+	if p.hasCauseToDoubt() {
 		p.ticksOfDoubt = 2
 	} else if p.core.Ticked() {
 		p.ticksOfDoubt--
@@ -87,8 +110,7 @@ func (p *process) dropDoubtfulNote() {
 		return
 	}
 	p.node.disk.noted = nil
-	justWoke := p.node.signs.lastAt == p.cluster.now // It ends within that step.
-	if !p.mayDoubt() && p.ticksOfDoubt <= 0 && !justWoke {
+	if !p.hasCauseToDoubt() && p.ticksOfDoubt <= 0 {
 		p.cluster.failf("S19: %s gave up its note, and every copy has had a proof since it was last away", p.node.ID)
 	}
 }

@@ -144,7 +144,7 @@ func (n *node) resume() {
 		n.cluster.logf("%s resumes", n.ID)
 		p.paused = false
 		if p.clock.restart(n.cluster) {
-			n.signs.lastAt = n.cluster.now
+			n.seemAway()
 		}
 		// Timers may fire before the sockets are read.
 		if n.cluster.chance(0.5) {

@@ -27,13 +27,16 @@ func (c *cluster) rescue(id shard.ID) bool {
 }
 
 // survivorWasFedAfterAnAbsence reports that a shard's only intact member has had no proof since its machine seemed to be away,
-// and has got commits since. It may have been resumed from before them, so it rightly counts for no recovery (S19).
+// and has got commits since. It then counts for no recovery (journal/bugs/member-fed-after-an-absence.md).
 func (c *cluster) survivorWasFedAfterAnAbsence(id shard.ID) bool {
 	only := c.survivors(id)
-	if len(only) != 1 || only[0].process == nil || !only[0].process.mayDoubt() {
+	if len(only) != 1 || only[0].process == nil || !only[0].process.mayDoubtCopy(only[0].process.published[id]) {
 		return false
 	}
-	return only[0].disk.intents[id].Lacked >= c.store.config(id).Epoch
+	had, known := only[0].signs.sureLogs[id]
+	head := c.truths[id].lastEntry()
+	fed := known && (head.Position > had.Position || head.Epoch > had.Epoch)
+	return fed && only[0].disk.intents[id].Lacked >= c.store.config(id).Epoch
 }
 
 // ledFromRestoredDisk reports that a shard's primary still runs, and started after its disk had gone back. That run has lost nothing.

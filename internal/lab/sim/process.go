@@ -229,8 +229,7 @@ func (p *process) Happened(e replica.Event) {
 	c := p.cluster
 	c.logf("%s shard %d: %s %s %s", p.node.ID, e.Shard, e.Kind, e.Peer, e.Reason)
 	c.events = append(c.events, event{Event: e, node: p.node, at: c.now})
-	peer := c.byID[e.Peer] // A sound copy cannot tell which of two different entries is the corrupted one.
-	if e.Kind == replica.Alarm && !p.node.disk.corrupted && (peer == nil || !peer.disk.corrupted) {
+	if e.Kind == replica.Alarm && !p.node.disk.corrupted {
 		c.failf("%s raised an alarm on shard %d although nothing corrupted it: %s", p.node.ID, e.Shard, e.Reason)
 	}
 	if e.Kind == replica.Installed && (e.Reason == "" || e.Reason == string(replica.OtherHistory) && !p.node.disk.corrupted) {

@@ -31,6 +31,7 @@ var nodeCommands = map[string]func(*node){
 	"truncate":          (*node).truncate,
 	"garble-last":       func(n *node) { n.garble(0, 0) },
 	"garble":            func(n *node) { n.garble(0, n.cluster.rng.Float64()) },
+	"garble-applied":    func(n *node) { n.garbleApplied(0) },
 	"forge":             func(n *node) { n.forge(0) },
 	"fail-disk":         func(n *node) { n.disk.failing = true },
 	"slow-reads":        func(n *node) { n.disk.slowReads = true },

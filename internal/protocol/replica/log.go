@@ -76,6 +76,13 @@ func (c *Copy) ReadAtHand(from, to shard.Position, maxBytes int) ([]shard.Entry,
 	return c.Read(from, to, maxBytes)
 }
 
+// Chains reports that the entry after a position, if there is one, follows this log's point there. The position must
+// be AtHand. A log that fails is tainted.
+func (c *Copy) Chains(position shard.Position) bool {
+	_, ok := c.Read(position+1, min(position+1, c.Last().Position), 1)
+	return ok
+}
+
 // readStored checks the chain of what it reads. A start checks only the entries above
 // the state, and a child that got a damaged one would take itself for the damaged copy.
 func (c *Copy) readStored(from, to shard.Position, maxBytes int) ([]shard.Entry, bool) {

@@ -255,6 +255,9 @@ func (s *Set) Leads() bool {
 // Flush sends what the copy's changes in this step call for.
 func (s *Set) Flush() {
 	s.askToConfirm()
+	if !s.copy.IsMember() {
+		s.noteOwnLog() // A follower asks for no sync of what it is fed.
+	}
 	if s.Leads() {
 		s.primary.flush()
 	}

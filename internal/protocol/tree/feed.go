@@ -123,7 +123,11 @@ func (b *Branch) check(ch *child) bool {
 		ch.gone = b.decline(ch.peer, ch.ticket, wire.TooOld)
 	case ch.unchecked.Position == 0 || ch.unchecked.Position > c.Committed().Position || !c.AtHand(ch.unchecked.Position):
 	case !c.Contains(ch.unchecked):
-		ch.gone = b.decline(ch.peer, ch.ticket, wire.Diverged)
+		why := wire.Diverged
+		if !c.Chains(ch.unchecked.Position) {
+			why = wire.Unwilling // The damage is here, and the child must not give up a sound copy for it.
+		}
+		ch.gone = b.decline(ch.peer, ch.ticket, why)
 	default:
 		ch.unchecked = shard.Point{}
 	}
