@@ -13,13 +13,17 @@ import (
 
 // Rule S10: a node that has been silent for a minute is no witness.
 
+// layoutArrives is the only step that takes chance: the simulator's planner reaches a node in every other round.
+const layoutArrives = "\n within 10s a.layout=current \n"
+
 const twoOfFiveAreExcused = `
 	cluster
 	planner
 	put k=old                => confirmed
 	crash f1 f2
 	during 59s witnesses=a,b,c,f1,f2
-	within 10s witnesses=a,b,c  # The simulator passes each layout on after a random time.
+	within 2s excused=f1,f2` + layoutArrives + `
+	within 1s witnesses=a,b,c
 	advance 1s
 `
 
@@ -82,7 +86,8 @@ func TestS10MostOfALargeGroupCanBeExcused(t *testing.T) {
 		planner
 		put k=v                  => confirmed
 		crash f1 f2 f3 f4 f5 f6 f7 f8 f9 f10 f11
-		within 70s epoch=2
+		within 61s excused!=none`+layoutArrives+`
+		within 1s epoch=2
 		advance 1s
 		crash *
 		restart-store
@@ -142,7 +147,8 @@ func TestS10ExcusingLowersNoCountThatARebuildReliesOn(t *testing.T) {
 		cluster nodes=9
 		planner
 		crash f3 f4 f5 f6
-		within 70s witnesses=a,b,c,f1,f2
+		within 61s excused=f3,f4,f5,f6`+layoutArrives+`
+		within 1s witnesses=a,b,c,f1,f2
 		advance 1s
 		crash a b
 		during 15s members=a,b,c
@@ -176,7 +182,8 @@ func TestS10AChangeOfHoldersLowersNoCountThatARebuildReliesOn(t *testing.T) {
 func TestS10ANodeThatReturnsIsAWitnessAgain(t *testing.T) {
 	tell(t, twoOfFiveAreExcused+`
 		start f1 f2
-		within 10s witnesses=a,b,c,f1,f2
+		within 1s excused=none`+layoutArrives+`
+		within 1s witnesses=a,b,c,f1,f2
 		advance 1s
 		crash a b
 		within 10s members=c,f1,f2 writable=yes

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -117,6 +118,8 @@ func (s *story) fact(name string) string {
 		return nameList(shard.Nodes(config.Members))
 	case "witnesses":
 		return nameList(s.store.witnesses[0][config.Epoch])
+	case "excused": // By the store's layout.
+		return nameList(slices.Collect(maps.Keys(s.layout.Excused)))
 	case "size":
 		return strconv.Itoa(len(config.Members))
 	case "epoch":
@@ -169,6 +172,8 @@ func (s *story) nodeFact(n *node, name string) string {
 		return yesNo(slices.ContainsFunc(s.store.config(0).Members, n.runs), "yes", "no")
 	case "config":
 		return yesNo(n.status(0).Config.Epoch == s.store.config(0).Epoch, "current", "old")
+	case "layout":
+		return yesNo(n.layout.Version == s.layout.Version, "current", "old")
 	case "role":
 		return string(n.status(0).Role)
 	case "parent":
