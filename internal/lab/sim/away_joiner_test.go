@@ -26,7 +26,7 @@ func TestAJoinerThatWasAwayRecoversBesideTwoDamagedDisks(t *testing.T) {
 		lose-boots a b
 		mend
 		start a b
-		within 20s writable=yes generation=0
+		within 10s writable=yes generation=0
 		get primary k 0s         => !absent
 	`)
 }
@@ -39,7 +39,7 @@ func TestAFollowerThatWasAwayRecoversWithWhatItWasFedBefore(t *testing.T) {
 		drop a,b c Append Proof
 		was-away c
 	`+joinsAndIsLeftAlone+`
-		within 20s writable=yes generation=0
+		within 10s writable=yes generation=0
 		get primary k 0s         => v
 	`)
 }
