@@ -32,10 +32,6 @@ const (
 	// freeJobs is how many a connection may have however crowded the server is.
 	freeJobs = 8
 
-	// settleGrace is how long a connection that waits for its flow keeps its replies, and how long one such wait
-	// reads no input. An ordered pipeline waits after every few commands, and would otherwise pay two system calls each time.
-	settleGrace = unreadTime
-
 	// A shard's writes that miss a request wait for its commit. So where that takes long, or more input is
 	// at hand, writes start once the client has been quiet for a fiftieth of a commit, or after a tenth of one.
 	quietShare, gatherShare = 50, 10
@@ -66,6 +62,7 @@ type flow struct {
 	news      chan struct{} // Tells one that does not.
 	inputCame atomic.Bool   // Since awaitInput began.
 	noteInput func()        // Sets that.
+	alarm     alarm
 }
 
 // ticket is one command of a flow.
@@ -201,11 +198,12 @@ func (c *conn) settle() {
 }
 
 // runFlowUntil starts no further command, and returns once the flow is empty or enough is true.
-// Once settleGrace is over, it sends the replies that are finished, and reads ahead for a hang-up.
+// An ordered pipeline waits here after every few commands, so a short wait leaves the socket alone.
+// A longer one sends the replies that are finished, and reads ahead for a hang-up.
 func (c *conn) runFlowUntil(enough func() bool) {
 	f, s, more := &c.flow, &c.stream, true
-	chunk := sync.OnceValue(func() []byte { return make([]byte, spoolChunkBytes) })
-	readFrom := clock.Now().Add(settleGrace)
+	readFrom := clock.Now().Add(c.readAheadDelay())
+	var chunk []byte
 	f.ranOut = false
 	for {
 		c.advance(false)
@@ -214,7 +212,7 @@ func (c *conn) runFlowUntil(enough func() bool) {
 			return
 		}
 		c.pause()
-		if len(c.out.Buf) > 0 && f.awaitNews(min(c.sentAt.Add(settleGrace), readFrom)) {
+		if len(c.out.Buf) > 0 && f.awaitNews(min(c.sentAt.Add(replyDelay), readFrom)) {
 			continue
 		}
 		c.sendReplies()
@@ -222,11 +220,21 @@ func (c *conn) runFlowUntil(enough func() bool) {
 			continue
 		}
 		if more && !c.done && !f.farewell.seen && s.backlog.size() < afterGap.bytes && s.hasBacklogRoom() {
-			_, more = c.listen(0, func() error { return s.readAhead(chunk()) })
+			chunk = slices.Grow(chunk[:0], spoolChunkBytes)[:spoolChunkBytes]
+			_, more = c.listen(0, func() error { return s.readAhead(chunk) })
 		} else {
 			<-f.news
 		}
 	}
+}
+
+// readAheadDelay returns how long a wait for the flow may leave input in the socket. Only a read meets the end of TLS,
+// and a gateway's other writes wait for a connection that has left. Otherwise gaveUp sees a hang-up in time.
+func (c *conn) readAheadDelay() time.Duration {
+	if c.presence.secure || c.seat != nil {
+		return unreadTime
+	}
+	return longGap
 }
 
 func (f *flow) wake() {
@@ -236,24 +244,41 @@ func (f *flow) wake() {
 	}
 }
 
-// awaitNews reports that a flight may have ended, or input have come, before a time. Zero sets no limit.
+// awaitNews waits until a flight may have ended, input have come, or a time be over. Zero sets no limit.
+// It reports false, without a wait, if that time is over already.
 func (f *flow) awaitNews(until shard.Instant) bool {
-	if until == 0 {
-		<-f.news
-		return true
+	if until != 0 {
+		left := until.Sub(clock.Now())
+		if left <= 0 {
+			return false
+		}
+		f.wakeBy(until, left)
 	}
-	left := until.Sub(clock.Now())
-	if left <= 0 {
-		return false
+	<-f.news
+	return true
+}
+
+// alarm is a flow's one timer. It is left to run out, since most waits end long before their time.
+type alarm struct {
+	timer *time.Timer
+	due   atomic.Int64 // A shard.Instant, or zero once it has rung.
+}
+
+// wakeBy sees to it that there is news at a time that is some way off, or earlier.
+func (f *flow) wakeBy(until shard.Instant, left time.Duration) {
+	a := &f.alarm
+	if due := shard.Instant(a.due.Load()); due != 0 && due <= until {
+		return
 	}
-	timer := time.NewTimer(left)
-	defer timer.Stop()
-	select {
-	case <-f.news:
-		return true
-	case <-timer.C:
-		return false
+	a.due.Store(int64(until))
+	if a.timer != nil {
+		a.timer.Reset(left)
+		return
 	}
+	a.timer = time.AfterFunc(left, func() {
+		a.due.Store(0)
+		f.wake()
+	})
 }
 
 // keepFlowing follows a batch, and runs further batches until the flow is empty or it can take no more input.
