@@ -55,7 +55,8 @@ func (c *conn) nextRequest(t *track, most int) (jobs []*job) {
 func (c *conn) newFlight(t *track, jobs []*job) *flight {
 	f := &c.flow
 	c.stamp()
-	p := &flight{lane: *c.lane(t.shard), view: c.view, login: c.login, conn: c, track: t, began: c.view.arrival}
+	p := &flight{view: c.view, login: c.login, conn: c, track: t, began: c.view.arrival}
+	p.lane = *c.laneIn(&p.lane, t.shard)
 	l, late := &p.lane, jobs[0].at < t.setback.end
 	l.jobs, l.beside = jobs, len(f.tracks) > 1
 	for _, j := range jobs {
@@ -181,13 +182,20 @@ func (c *conn) keepTroubles(p *flight, ran []task) {
 	if !p.writes {
 		return
 	}
+	fenced := own.fence != p.fence && len(ran) > 0
+	if !fenced && len(ran) > 0 && ran[0].result.refusal == nil {
+		c.server.noteCommit(clock.Now().Sub(p.began))
+	}
+	troubled := fenced || own.doubted || len(own.doubts) > 0
+	if !troubled && c.troubles.none() {
+		return
+	}
 	next := c.lane(own.shard)
-	if next.doubts, next.doubted = own.doubts, own.doubted; own.fence != p.fence && len(ran) > 0 {
+	next.doubts, next.doubted = own.doubts, own.doubted
+	if fenced {
 		next.fence = own.fence
 		ran[len(ran)-1].of.fences++
 		c.unanswered++ // The fence stays open until that reply leaves.
-	} else if len(ran) > 0 && ran[0].result.refusal == nil {
-		c.server.noteCommit(clock.Now().Sub(p.began))
 	}
 	c.remember(next)
 }

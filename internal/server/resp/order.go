@@ -28,6 +28,8 @@ type troubles struct {
 	blocker *lane
 }
 
+func (t *troubles) none() bool { return len(t.lanes) == 0 && t.fence.end == 0 && t.blocker == nil }
+
 // csOrder is CS.ORDER (ALL | SHARD). SHARD lets a pipeline's shards go side by side, which took one
 // connection from about 1,900 unrelated writes a second to 300,000. It is off for a standalone connection
 // because Redis programs rely on the order across keys. Turn it on for bulk loads, and for a connection
@@ -47,9 +49,15 @@ func (c *conn) csOrder(a args) {
 
 // lane returns a shard's lane, without jobs. Pass it to remember once it has run.
 func (c *conn) lane(id shard.ID) *lane {
+	return c.laneIn(new(lane), id)
+}
+
+// laneIn is lane, and makes a new one in the room given.
+func (c *conn) laneIn(room *lane, id shard.ID) *lane {
 	l := c.troubles.lanes[id]
 	if l == nil {
-		l = &lane{backend: c.server.backend, ctx: c.server.ctx, view: &c.view, held: &c.held, login: &c.login, client: &c.presence, shard: id}
+		l = room
+		*l = lane{backend: c.server.backend, ctx: c.server.ctx, view: &c.view, held: &c.held, login: &c.login, client: &c.presence, shard: id}
 	}
 	l.jobs, l.urgent, l.beside, l.exhaustedAt, l.blocker = nil, false, false, 0, c.troubles.blocker
 	l.review = nil
