@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -110,4 +112,26 @@ func TestATransactionSharesNoEntryWithOtherConnections(t *testing.T) {
 	c.send("MULTI\r\nSET a 1\r\nINCR a\r\nEXEC\r\n")
 	eventually(t, "it has committed by itself", func() bool { return s.backend.session.After(shardOfA) > 0 })
 	c.expect("its replies", strings.Join(c.receiveMany(4), " "), "+OK +QUEUED +QUEUED [+OK :2]")
+}
+
+func TestAnEntryWaitsBrieflyAndOnlyBehindSeveralOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p pool
+		next := func(want time.Duration) *pooledWrite {
+			t.Helper()
+			w, began := p.join(&lane{}, []*job{{step: step{ops: put([]byte("a"), nil)}}}, nil).pooledWrite, time.Now()
+			w.awaitCompany()
+			p.open = nil
+			if waited := time.Since(began); waited != want {
+				t.Errorf("an entry waited for %v, not %v", waited, want)
+			}
+			return w
+		}
+		first, second := next(0), next(0)
+		time.AfterFunc(time.Millisecond, func() { close(first.done) })
+		next(time.Millisecond)
+		close(second.done)
+		next(0)
+		next(maxPoolWait) // The third never ends.
+	})
 }
