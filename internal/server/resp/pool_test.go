@@ -114,13 +114,14 @@ func TestATransactionSharesNoEntryWithOtherConnections(t *testing.T) {
 	c.expect("its replies", strings.Join(c.receiveMany(4), " "), "+OK +QUEUED +QUEUED [+OK :2]")
 }
 
-func TestAnEntryWaitsBrieflyAndOnlyBehindSeveralOthers(t *testing.T) {
+func TestAnEntryWaitsOnlyInACrowdAndBehindSeveralOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var p pool
+		crowded := true
 		next := func(want time.Duration) *pooledWrite {
 			t.Helper()
 			w, began := p.join(&lane{}, []*job{{step: step{ops: put([]byte("a"), nil)}}}, nil).pooledWrite, time.Now()
-			w.awaitCompany()
+			w.awaitCompany(crowded)
 			p.open = nil
 			if waited := time.Since(began); waited != want {
 				t.Errorf("an entry waited for %v, not %v", waited, want)
@@ -133,5 +134,7 @@ func TestAnEntryWaitsBrieflyAndOnlyBehindSeveralOthers(t *testing.T) {
 		close(second.done)
 		next(0)
 		next(maxPoolWait) // The third never ends.
+		crowded = false
+		next(0)
 	})
 }
