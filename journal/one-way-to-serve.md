@@ -29,6 +29,29 @@ What is left is real. Windows gave 64 connections a whole pipeline each while th
 
 **The order across shards still costs a commit for each change of shard.** No scheduler can change that: see [the proof](bugs/k47-shared-connection-falls-behind.md).
 
+## Winning back the cost of writes
+
+The profiles of the same loads were flat, but for a few things. In a crowd of 1,000, reading ahead into files took 10%, and sending pooled entries 15%, where windows had spent 8% of a far smaller sum.
+Spare copies of a lane were a tenth of all memory allocated. And the test of floods once failed, because a node's router shed a write among its many small requests.
+
+- **In a crowd, a shard's entry stays open while two earlier ones are under way,** for 50 ms at most. Windows had such a rule, and it was lost with them.
+- **A node reads ahead on a plain socket only after 2.5 s.** Windows never did, and the check before each write finds a hang-up as it did for them. A finished reply may again wait for 100 ms.
+- **A flow has one timer,** which is left to run out, and a flight allocates no spare lane.
+
+These are µs of a follower's time for a `SET`, in three runs on a quiet machine. Four nodes with 64 shards shared six cores. The last two changes were measured only together, and busy cores could not tell their gain from noise.
+
+| | 256 connections, 32 deep, order by shard | 1,000 connections, 256 deep | 256 connections, 32 deep, in order | 50 connections, one at a time |
+|---|---|---|---|---|
+| Windows | 23, 24, 24 | 11, 11, 11 | 44, 45, 45 | 93, 101, 107 |
+| Flows with the last two changes | 21, 21, 22 | 30, 31, 32 | 49, 51, 51 | 105, 106, 114 |
+| And a wait of 5 ms, crowd or not | 14, 14, 15 | 21, 22, 22 | 48, 48, 50 | 106, 109, 112 |
+
+**The wrong guess was that so short a wait needs no condition.** It took a tenth from the rate of the 50 callers. A `SET` for every seven `GET`s cost 8.5, 9.9 and 10.2 times Valkey's time with it, and 8.2, 8.2 and 9.4 without, beside 8.0, 8.1 and 14 for windows.
+So the wait now needs 1,024 lanes that are writing, which the last two columns never have.
+
+Ordered writes still cost about a tenth more than they did, and the crowd of 1,000 twice as much. There a flow has room for 16 commands, so nearly each write pays for a flight of its own.
+Flights were not reused, since a lane can outlive its flight. Nor do they run on the workers of package `poll`, which would spare the growth of their stacks, since tests in virtual time cannot share those.
+
 ## Turns
 
 A loop takes all connections that have input, reads them, and gives their leading reads to a turn. Which commands are reads comes from the engine's table. The input is not consumed until a read has its reply, so whatever a turn cannot answer is simply dispatched as before. A connection in the middle of a batch takes a turn of one, through the same code.
@@ -49,22 +72,31 @@ A gateway passes the reply to a query through as it came. It still decodes rows,
 ## The misses
 
 The aims were half of Valkey's time for pipelined reads, a quarter for `HGETALL`, 0.9 for thin connections, 1.0 for linearizable reads, and 0.8 for a gateway. Only a gateway's `HGETALL` meets its aim. [The manual](../docs/performance.md#the-cost-of-reads) has all medians.
-These are three alternating runs on six busy cores, beside 4,200 writes a second, as multiples of Valkey's time. They have 64 connections unless they say otherwise.
+These are three alternating runs on a quiet machine, beside 4,200 writes a second, as multiples of Valkey's time. They have 64 connections unless they say otherwise.
 
 | | Before (`d6edce03`) | After |
 |---|---|---|
-| `GET` | 0.66, 1.00, 1.34 | 0.64, 0.98, 1.11 |
-| `MGET` | 0.86, 0.93, 1.13 | 0.85, 0.90, 0.91 |
-| `HGETALL` | 0.63, 0.70, 0.74 | 0.30, 0.35, 0.39 |
-| Linearizable `GET` | 3.1, 3.8, 4.0 | 2.3, 2.5, 3.6 |
-| A gateway's `GET` | 1.8, 1.8, 2.0 | 1.1, 1.3, 1.7 |
-| A gateway's `HGETALL` | 7.2, 7.5, 15 | 0.39, 0.66, 0.77 |
-| `GET`, 8 connections | 1.5, 1.6, 2.0 | 1.6, 1.7, 2.5 |
-| 16 KiB, 8 connections | 3.5, 3.5, 5.7 | 3.7, 4.3, 5.2 |
-| A `SET` for every seven `GET`s | 9.2, 11, 12 | 9.8, 13, 13 |
+| `GET` | 0.80, 0.89, 0.91 | 0.76, 0.90, 1.01 |
+| `MGET` | 1.11, 1.14, 1.34 | 1.05, 1.13, 1.38 |
+| `HGETALL` | 0.53, 0.68, 0.86 | 0.28, 0.38, 0.40 |
+| `ZREVRANGE` | 1.08, 1.26, 1.39 | 0.89, 0.94, 1.05 |
+| A page | 1.5, 1.6, 1.8 | 1.4, 1.5, 1.6 |
+| 16 KiB | 2.1, 2.6, 4.8 | 1.6, 2.0, 2.8 |
+| Linearizable `GET` | 2.4, 2.4, 3.1 | 1.7, 1.8, 2.7 |
+| A gateway's `GET` | 1.3, 1.9, 2.5 | 1.0, 1.1, 1.4 |
+| A gateway's `MGET` | 2.7, 2.8, 3.4 | 1.3, 1.5, 1.6 |
+| A gateway's `HGETALL` | 7.5, 7.9, 8.6 | 0.39, 0.40, 0.48 |
+| A gateway's `ZREVRANGE` | 6.9, 7.5, 7.8 | 0.96, 0.98, 1.3 |
+| `GET`, 8 connections | 1.5, 1.6, 1.7 | 1.5, 1.6, 1.6 |
+| A thin `GET` | 1.2, 1.4, 1.6 | 1.2, 1.4, 1.6 |
+| A thin `GET` at a gateway | 1.06, 1.20, 1.21 | 1.24, 1.32, 1.40 |
+| 16 KiB, 8 connections | 2.3, 2.8, 3.2 | 3.0, 3.5, 4.2 |
+| 16 KiB, 8 Go clients | 1.9, 2.2, 2.8 | 1.9, 3.2, 3.5 |
+| 20 keys, 8 Go clients | 0.97, 1.10, 1.12 | 1.17, 1.22, 1.35 |
+| A `SET` for every seven `GET`s | 8.3, 8.8, 9.8 | 9.1, 10.3, 10.8 |
 
-So **a node's `GET` and `MGET` gained nothing that these runs can show,** and the last three rows are no better or somewhat worse. A quiet machine gave the same picture for a slightly earlier build.
-There, unpinned under `valkey-benchmark` with 32 in flight, a follower's `CS.GET` fell from 4.0 to 4.5 µs to 2.3 to 2.5, and a gateway's `GET` from 5.4 to 7.4 µs to 3.8 to 3.9. Valkey took 1.1 to 1.9. One node on six cores has not been measured.
+So **a node's `GET` and `MGET` gained nothing that these runs can show, and the last five rows are worse.** Only the last of those has been profiled. Its runs had the pool's first wait, which [is described below](#winning-back-the-cost-of-writes).
+In a slightly earlier build, unpinned under `valkey-benchmark` with 32 in flight, a follower's `CS.GET` fell from 4.0 to 4.5 µs to 2.3 to 2.5, and a gateway's `GET` from 5.4 to 7.4 µs to 3.8 to 3.9. Valkey took 1.1 to 1.9. One node on six cores has not been measured.
 
 These profiles are from one core of a busy machine, with 64 connections and 32 `GET`s in flight on each.
 
