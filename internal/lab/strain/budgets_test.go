@@ -17,7 +17,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// audience is many Redis connections to one follower, which read no more than they are told to.
+// audience is many Redis connections to one server, which read no more than they are told to.
 type audience struct {
 	*rig
 	node   *devcluster.Node
@@ -28,16 +28,20 @@ type audience struct {
 func startAudience(t *testing.T, size int) *audience {
 	a := &audience{rig: start(t, devcluster.Options{Nodes: 4, Shards: 1, Memory: slowMemory})}
 	a.node = a.Nodes[shard.FullSet]
-	a.prompt = redis.NewClient(&redis.Options{Addr: a.node.RESP, ReadTimeout: time.Minute})
-	t.Cleanup(func() { a.prompt.Close() })
+	a.join(a.node.RESP, size)
+	return a
+}
+
+func (a *audience) join(addr string, size int) {
+	a.prompt = redis.NewClient(&redis.Options{Addr: addr, ReadTimeout: time.Minute})
+	a.t.Cleanup(func() { a.prompt.Close() })
 	for range size {
-		conn, err := net.Dial("tcp", a.node.RESP)
+		conn, err := net.Dial("tcp", addr)
 		a.must(err)
-		t.Cleanup(func() { conn.Close() })
+		a.t.Cleanup(func() { conn.Close() })
 		_ = conn.(*net.TCPConn).SetReadBuffer(16 << 10)
 		a.conns = append(a.conns, conn)
 	}
-	return a
 }
 
 func (a *audience) write(command ...any) {

@@ -62,14 +62,19 @@ func (r *rig) wantServed(n *devcluster.Node, serve func() error) {
 
 // wantWithinMemory checks the most memory that a node has had.
 func (r *rig) wantWithinMemory(n *devcluster.Node) {
-	process, err := procfs.NewProc(n.PID())
+	if most := r.mostResident(n.Process); most > slowMemory*5/4 {
+		r.t.Errorf("%s had %d MiB resident", n.Name, most>>20)
+	}
+}
+
+// mostResident returns the most bytes that a process has had, and logs them.
+func (r *rig) mostResident(p *devcluster.Process) uint64 {
+	process, err := procfs.NewProc(p.PID())
 	r.must(err)
 	status, err := process.NewStatus()
 	r.must(err)
-	r.t.Logf("%s had at most %d MiB resident, %.2f times --memory", n.Name, status.VmHWM>>20, float64(status.VmHWM)/slowMemory)
-	if status.VmHWM > slowMemory*5/4 {
-		r.t.Errorf("%s had %d MiB resident", n.Name, status.VmHWM>>20)
-	}
+	r.t.Logf("%s had at most %d MiB resident, %.2f times --memory", p.Name, status.VmHWM>>20, float64(status.VmHWM)/slowMemory)
+	return status.VmHWM
 }
 
 func TestSlowRedisClientsWithLargeValues(t *testing.T) {

@@ -1,0 +1,105 @@
+//go:build faults
+
+package strain
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
+	"github.com/cascade-kv/cascade/internal/lab/respclient"
+)
+
+// pastMemory is how wantWithinTheSetting fails.
+const pastMemory knownbug.Symptom = "which is over --memory"
+
+// wantWithinTheSetting is wantWithinMemory with no allowance. Three times the setting is the outer limit of these bugs.
+func (r *rig) wantWithinTheSetting(bug *knownbug.Bug, p *devcluster.Process) {
+	switch most := r.mostResident(p); {
+	case most > 3*slowMemory:
+		r.t.Errorf("%s had %d MiB resident", p.Name, most>>20)
+	case most > slowMemory:
+		bug.Errorf("%s had %d MiB resident, which is over --memory", p.Name, most>>20)
+	}
+}
+
+func TestRepliesThatGrowKeepAGatewayWithinMemory(t *testing.T) {
+	const clients, keys, valueBytes, pipeline = 2000, 64, 100_000, 64
+	bug := knownbug.Sometimes(t, "growing-replies-pass-a-gateways-memory", pastMemory)
+	a := &audience{rig: start(t, devcluster.Options{Nodes: 4, Shards: 8, Memory: slowMemory, GatewaysPerRegion: 1})}
+	g := a.Gateways[0]
+	g.Argv = append(g.Argv, "--memory", fmt.Sprint(slowMemory), "--max-clients", fmt.Sprint(2*clients))
+	a.must(g.Restart())
+	a.must(a.WaitReady(t.Context()))
+	a.join(g.RESP, clients)
+	for key := range keys {
+		a.write("SET", key, noise(valueBytes))
+	}
+
+	// Each client begins with short replies, and reads none of the long ones.
+	a.send("READONLY")
+	a.send("GET", "absent")
+	a.send("GET", "absent")
+	for _, conn := range a.conns {
+		a.must(conn.SetDeadline(time.Now().Add(patience)))
+		replies := respclient.NewReader(conn)
+		for range 3 {
+			_, err := replies.Next()
+			a.must(err)
+		}
+	}
+	for _, conn := range a.conns {
+		var gets []byte
+		for range pipeline {
+			gets = respclient.AppendCommand(gets, "GET", fmt.Sprint(rand.IntN(keys)))
+		}
+		_, err := conn.Write(gets)
+		a.must(err)
+	}
+
+	time.Sleep(5 * time.Second) // No event marks the peak.
+	a.wantWithinTheSetting(bug, g.Process)
+}
+
+func TestDistinctLongScriptsKeepANodeWithinMemory(t *testing.T) {
+	const clients, functions, assignments = 18, 2000, 42_000 // A source has 200 KB.
+	bug := knownbug.Sometimes(t, "compiling-scripts-passes-memory", pastMemory)
+	r := start(t, devcluster.Options{Nodes: 3, Shards: 16, Memory: slowMemory})
+	client := redis.NewClient(&redis.Options{Addr: r.Nodes[0].RESP, PoolSize: clients, MaxRetries: -1, ReadTimeout: time.Minute})
+	defer client.Close()
+	body := "local x=0 " + strings.Repeat("x=function()end ", functions) + strings.Repeat("x=x ", assignments)
+	var sent, taken atomic.Int64
+	source := func() string { return fmt.Sprint(body, "return ", sent.Add(1)) }
+	key := func() []string { return []string{fmt.Sprint(rand.Int())} }
+	commands := []func() error{
+		func() error { return client.Eval(t.Context(), source(), key()).Err() },
+		func() error { return client.EvalRO(t.Context(), source(), key()).Err() },
+		func() error { return client.ScriptLoad(t.Context(), source()).Err() },
+	}
+	r.await("one such script to run", func() bool { return commands[0]() == nil })
+
+	var flood sync.WaitGroup
+	end := time.Now().Add(2 * time.Second)
+	for i := range clients {
+		flood.Go(func() {
+			for time.Now().Before(end) {
+				if commands[i%len(commands)]() == nil { // A refusal is a fair answer.
+					taken.Add(1)
+				}
+			}
+		})
+	}
+	flood.Wait()
+	t.Logf("%d of %d scripts were taken", taken.Load(), sent.Load())
+	for _, n := range r.Nodes {
+		r.wantWithinTheSetting(bug, n.Process)
+	}
+}
