@@ -93,3 +93,16 @@ One proof for all would need the shared list to hold busy shards too, and every 
 - Thin Go clients could wait for a tick, as [Redis clients do](one-loop.md). That would save a fifth of their cost, and add a millisecond to reads and to measured lag.
 
 Even with the whole feed for free, a leaf would take about 0.7 of Valkey's. The members take twice Valkey's, which is a tenth of the whole. So 0.9 needs the feed at about a quarter of its present cost.
+
+## All of the changes together
+
+These ran in turn on a quiet machine, each beside Valkey, with `peers --case slice --keys 100000 --duration 8s`. The host withheld processors in the first run of d6edce03.
+
+| Build | Cores | Of Valkey's | Lag p99, ms | Read p99, ms | Write p99, ms |
+|---|---|---|---|---|---|
+| d6edce03 | 10.1, 11.6, 11.2 | 1.34, 1.58, 1.52 | 26, 2.8, 3.3 | 21, 2.4, 2.4 | 85, 5.9, 5.3 |
+| 7a18e762 | 10.4, 9.9, 9.7 | 1.37, 1.33, 1.25 | 4.8, 3.5, 3.1 | 3.7, 3.0, 3.0 | 8.1, 7.0, 6.6 |
+
+So the slice takes about a seventh fewer cores. **Lag did not fall, and reads' p99 rose by 0.6 ms,** which was not traced. The three busiest nodes take 1.6 cores against Valkey's 0.7, so most of the gap of 2.3 is still the followers'.
+
+256 writers on three nodes seemed to have slowed, but had not. Eight builds took turns, and d6edce03 made 54,000, 59,000 and 70,000 writes a second against 75,000, 73,000 and 67,000 for the last.
