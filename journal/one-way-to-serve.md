@@ -47,7 +47,10 @@ These are µs of a follower's time for a `SET`, in three runs on a quiet machine
 | And a wait of 5 ms, crowd or not | 14, 14, 15 | 21, 22, 22 | 48, 48, 50 | 106, 109, 112 |
 
 **The wrong guess was that so short a wait needs no condition.** It took a tenth from the rate of the 50 callers. A `SET` for every seven `GET`s cost 8.5, 9.9 and 10.2 times Valkey's time with it, and 8.2, 8.2 and 9.4 without, beside 8.0, 8.1 and 14 for windows.
-So the wait now needs 1,024 lanes that are writing, which the last two columns never have.
+So the wait now needs 1,024 lanes that are writing, which the last two columns never have. That final form passes the test of floods, but has not been timed on the quiet machine.
+
+Windows had one more thing that flows lost. Before a burst of writes, a node asks another host whether it has been paused, if its read filled the buffer. A flow reads on before its writes start, so the last read could be a short one.
+A write that had been given up then ran, in 5 of 720 runs of its test, against none for windows. Now any full read since the last write counts, and none of 1,800 runs failed.
 
 Ordered writes still cost about a tenth more than they did, and the crowd of 1,000 twice as much. There a flow has room for 16 commands, so nearly each write pays for a flight of its own.
 Flights were not reused, since a lane can outlive its flight. Nor do they run on the workers of package `poll`, which would spare the growth of their stacks, since tests in virtual time cannot share those.
