@@ -11,6 +11,9 @@ The rebuild made that node the primary, although it lacked eight confirmed entri
 
 **Fix.** A copy that the node no longer holds, and that opens with an empty log, counts like one that was refilled. It speaks for its disk only once it has had a proof.
 
-**Cost.** A rebuild cannot use a whole surplus copy whose log was trimmed to nothing before a restart. It then waits for other disks.
+**It came back.** A later seed gave the node that shard again while the state was still being erased. After the power cut the copy was no surplus one, so that rule missed it, and a rebuild dropped 104 confirmed entries.
+A node now marks every copy on disk before it erases any of it, as it already did for one that it gives up for room. The first rule stays for folders of earlier releases. A mark from the missing record alone was not enough, since the record may outlast the log.
+
+**Cost.** Freeing a copy waits about 2 s more at most, for one save of the `seats` file. A rebuild cannot use a whole surplus copy whose log was trimmed to nothing before a restart. It then waits for other disks.
 
 **Test.** `TestS11AHalfErasedCopyDoesNotSpeakForItsDisk` cuts the power between the two steps. Seed 14 of `TestRemakingFromAStaleLayout` showed it, at the commit "sim: give each lane, node, disk and client its own random stream".

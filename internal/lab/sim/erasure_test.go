@@ -10,9 +10,15 @@ import (
 
 // A rebuild of the control store believes a copy that is not marked, and this one lacks the end of its log.
 func TestS11AHalfErasedCopyDoesNotSpeakForItsDisk(t *testing.T) {
+	t.Run("it is still surplus", func(t *testing.T) { cutPowerWhileErasing(t, false) })
+	t.Run("the node has been given the shard again", func(t *testing.T) { cutPowerWhileErasing(t, true) })
+}
+
+func cutPowerWhileErasing(t *testing.T, regains bool) {
 	t.Parallel()
 	c := calmCluster(t, shape{nodes: 5, shards: 1, fanout: 2})
 	c.snapshotTime = time.Hour // The state outlasts the log by up to that.
+	first := c.layout
 	p, leaving := c.newPlanner(), c.holders(0)[0]
 	c.newLoad(10*time.Millisecond, 10)
 	c.advance(time.Second)
@@ -24,6 +30,9 @@ func TestS11AHalfErasedCopyDoesNotSpeakForItsDisk(t *testing.T) {
 	}
 	c.advance(100 * time.Millisecond)
 	leaving.cutPower(false)
+	if regains {
+		leaving.layout = first
+	}
 	if leaving.start(); len(leaving.disk.stored()) == 0 {
 		t.Fatal("the state is erased too")
 	}

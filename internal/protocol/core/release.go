@@ -25,8 +25,7 @@ type Disposal interface {
 type erasure struct {
 	id      shard.ID
 	emptyAt replica.Mark // Where the log was reset, until that is durable.
-	givenUp bool
-	marking bool // It waits for SeatsSaved.
+	marking bool         // It waits for SeatsSaved.
 }
 
 // SetLayout takes a newer layout. The node starts a copy of each shard that is new
@@ -140,7 +139,7 @@ func (c *Core) considerRelease(u *unit, from *peer.Peer, proof *wire.DatedProof)
 	c.awake = slices.DeleteFunc(c.awake, func(other *unit) bool { return other == u })
 	host.Changed = slices.DeleteFunc(host.Changed, func(changed *replica.Copy) bool { return changed == u.copy })
 	c.disposal.Withdraw(id)
-	c.erasures = append(c.erasures, erasure{id: id, givenUp: !u.surplus})
+	c.erasures = append(c.erasures, erasure{id: id})
 	if fate == replica.Continued {
 		c.Preserved(id)
 	} else {
@@ -161,12 +160,8 @@ func (c *Core) FateOf(id shard.ID, next shard.Point) replica.Fate {
 func (c *Core) Preserved(id shard.ID) {
 	e := &c.erasures[slices.IndexFunc(c.erasures, func(e erasure) bool { return e.id == id })]
 	c.seatsSettled = false
-	if e.givenUp { // No layout shows that it was freed, so the mark must be durable before any of it goes.
-		c.seats[id], e.marking = shard.Seats{Last: c.seats[id].Last, Refilled: true}, true
-		return
-	}
-	delete(c.seats, id)
-	c.eraseLog(e)
+	// The node may hold the shard at its next start, so the mark must be durable before any of the copy goes.
+	c.seats[id], e.marking = shard.Seats{Last: c.seats[id].Last, Refilled: true}, true
 }
 
 // AwaitsSeats reports that an erasure waits for SeatsSaved.
