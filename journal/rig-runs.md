@@ -319,7 +319,7 @@ Six recorders also ran, but their files were packed before they had ended, so th
 |---|---|---|
 | The far secondary's machine pauses | A gap of 1.6 s | All in time |
 | The primary's loses power | A gap of 1.9 s | All in time |
-| Everything loses power, three times | The sync set was whole after about 6 s. Writes were prompt from 15, 18 and 26 s. | 99% from 14, 16 and about 23 s |
+| Everything loses power, three times | The sync set was whole after about 6 s. Every shard was back after 8, 10 and 11 s, and writes were prompt from 15, 17 and 24 s. | 99% from 14, 16 and 21 s |
 | 100,200 writes a second, for a minute | 10,000 to 31,000 a second were confirmed. No role changed, and all was calm 2 s after. | All in time but for 20 s, in which the generators were up to 3 s late |
 
 **The first gauge of contention was useless here.** It marked three hosts of an idle cluster, ten in calm, and 23 of 24 after six minutes, and cleared none. A primary's own work marked its host within 20 s, so the seat went round its region.
@@ -328,3 +328,19 @@ One machine had not shown that. The gauge was then changed to count only the tim
 ## Question: does the second gauge keep still?
 
 It was tuned on the last run's samples, which proves nothing. On new machines, how many hosts does it mark in ten calm minutes, and how often do seats move? And do independent records of failovers and losses of power pass, now that the paths of reads are new?
+
+### The run
+
+Build d50cc964, with 60,000 users. The median server was 58% busy and the primary's 85%. None of 224 million answers was wrong, six recorders' 286,914 operations passed every check of safety, and no snapshot was sent.
+
+**The gauge kept still.** In ten calm minutes it marked one host, the only one that lost 43% of its time to others, where the median lost 4%. That host's followers served as little as 0.38 of the mean.
+**The seats did not.** During the preload two secondaries in turn were evicted for slow syncs of 0.2 to 0.6 s, and the first was brought back 45 s into the calm. In the seventh minute the primary handed over to its near secondary, and took its seat back a minute later.
+No host was marked then, and the cause was not traced. No write failed, and the longest gap was 0.6 s.
+
+| Event | Writes | Reads |
+|---|---|---|
+| None, for ten minutes | 39 ms beyond their trips at the median, and 147 ms at p99 | p99 of 34 ms, and excess lag p99 of 88 ms, beside pings' p99 of 21 ms |
+| The primary's machine loses power | A gap of 2.0 s | None failed. Excess lag p99 was 156 ms over 14 s, without that machine's followers. |
+| Everything loses power, twice | Every shard was back about 10 and 8 s after the restart, but then paused for up to 5 s at a time. 99% were in time from 21 s. 30,000 and 33,000 failed. | 99% in time from 15 and 23 s |
+
+A loss of all power is no better than before. For 15 s after it the primary's region is full, and those pauses are not explained.

@@ -60,3 +60,25 @@ After the first of three restarts, the sync set was whole at 6.9 s. Half of the 
 **What stands in the way is now processor time, and no longer the order of the work.** Under 4% of the writes that a recovering primary reads are overdue, against a quarter before.
 But its machine is up to 99% busy then, mostly with followers and their returning clients, so for some seconds it takes fewer writes than arrive.
 Packets cost a server as much as the nodes' own code does. So the next steps are fewer packets and wake-ups for each write, and a primary on the least busy machine.
+
+## With batches, one loop for reads, and roles by load
+
+The build is d50cc964, with 60,000 users, on other machines again. Calm is ten minutes with no fault.
+
+| Request, in calm | Typical | Slowest 1% | The limit, counted as above |
+|---|---|---|---|
+| A read | 4.3 ms | 34 ms | 1.9 and 21 ms |
+| Excess lag | 10 ms | 88 ms | The same |
+| A write, beyond the round trips of its regions | 39 ms | 147 ms | About 5 ms typically |
+
+| Share of a machine's two cores, in calm | Nodes' own code | Their system calls | The network's tunnels | Taken by the host | Idle | Threads of nodes that wait for a core |
+|---|---|---|---|---|---|---|
+| The median server | 16% | 9% | 15% | 4% | 43% | 0.9 |
+| The 90th percentile, of each column by itself | 21% | 13% | 20% | 10% | | 2.2 |
+| The first primary's | 22% | 13% | 21% | 11% | 14% | 3.3 |
+
+After the first of two restarts, half of the reads were in time at about 8 s, 90% at 12 s and 99% at 15 s. Half of the writes were at 15 s, and 99% at 21 s. The limit is still about 5 s.
+
+**The table has hardly changed.** System calls and tunnels take half as much again as the nodes' own code, so cheaper code bought little. A server handles 38,000 packets a second, and the primary's 48,000.
+The primary uses under 0.4 of a core, but shares its two with two followers and their packets, and that machine is the fullest wherever the seat goes. Writes wait there for a processor.
+Two things should help, and neither has been tried here: the crowd behind gateways, which fills its packets, and fewer reads for followers that share a machine with a primary.
