@@ -248,14 +248,14 @@ func TestARollbackPastTheReturnOfAnExcusedNodeLosesItsWrites(t *testing.T) {
 }
 
 // TestRandomExcuses excuses nodes at random, also running ones. Only a disk that goes back could then cause a loss.
-func TestRandomExcuses(t *testing.T) {
+func TestRandomExcuses(t *testing.T) { runRandom(t, withHastyExcuses) }
+
+func withHastyExcuses(seed Seed, trace io.Writer) (Summary, error) {
 	storeGoesBack := func(seed Seed, trace io.Writer) (Summary, error) {
 		return rollingBack(seed, trace, (*cluster).rollStoreBack)
 	}
 	runs := []play{Random, Forgetting, Reshaping, storeGoesBack, Remaking}
-	runRandom(t, func(seed Seed, trace io.Writer) (Summary, error) {
-		return runs[int(seed%Seed(len(runs)))](seed|hastyExcuses, trace)
-	})
+	return runs[int(seed%Seed(len(runs)))](seed|hastyExcuses, trace)
 }
 
 // TestRandomSnapshotsBesideExcusedNodes plays the faults of TestRandomSnapshots while some followers are silent, and are being excused or have been.
@@ -289,4 +289,12 @@ func TestRandomSnapshotsBesideExcusedNodes(t *testing.T) {
 		l.stopped = true
 		return r.finish(seed, s, 1, func() {})
 	})
+}
+
+// No story shows this yet, so the test replays the random run that did. A change of timing can hide it.
+func TestARemovedMemberThatRunsHoldsUpNoRecovery(t *testing.T) {
+	bug := knownbug.Sometimes(t, "recovery-waits-for-a-removed-member", "still takes no writes")
+	if _, err := withHastyExcuses(2010693572, nil); err != nil {
+		bug.Error(err)
+	}
 }

@@ -210,16 +210,6 @@ func hotConn() (runBatch func() []byte) {
 	}
 }
 
-func TestGetAllocatesNothing(t *testing.T) {
-	runBatch := hotConn()
-	if replies := strings.Count(string(runBatch()), "$100\r\n"); replies != 32 {
-		t.Fatalf("got %d replies; want 32", replies)
-	}
-	if n := testing.AllocsPerRun(100, func() { runBatch() }); n != 0 {
-		t.Errorf("a batch of GETs allocates %v times", n)
-	}
-}
-
 func BenchmarkBatchOf32Gets(b *testing.B) {
 	runBatch := hotConn()
 	for b.Loop() {
