@@ -130,3 +130,14 @@ Random pipelines at real nodes and gateways, beside writers of the same keys, sh
 - **A connection hung for good.** The second request found no room for its answer, and went back in front of the repeated reads, to wait for a turn that only they could give it. All jobs now go back by their place in the input.
 
 `TestOvertakenReadsShowOneOrderOfWrites` looks for more of the kind. Its first form drew each read's key afresh, and missed the first fault in 200 pipelines. With long runs on one shard it finds that in under a second.
+
+## The size of a large turn
+
+With turns of 2,048 keys, 1,000 pipelines of linearizable `GET`s took a node of 256 MiB to between 312 and 337 MB, and its test allows 335. Each row is one change, in one or two runs.
+
+| Change | Peak, MB | Million reads a second |
+|---|---|---|
+| No huge pages | 317, 328 | 2.5, 2.2 |
+| Half as many keys from each connection | 320 | 2.4 |
+| Half as much room for the collector past the limit | 269 | 2.2 |
+| Turns of 512 keys, which was chosen | 287 | 2.6 |

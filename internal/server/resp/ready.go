@@ -13,8 +13,9 @@ const (
 	// maxReady bounds how long the first connection that the loop has read waits for the last.
 	maxReady = 64
 	// A node takes quick reads in several small turns, which share a ping. Their memory then stays in the
-	// processor's caches. Other turns are large, since each waits for another node.
-	smallTurnKeys, largeTurnKeys = 256, 2048
+	// processor's caches. Other turns are larger, since each waits for another node. Each keeps
+	// the memory of its largest use, and a crowd needs hundreds of them at once.
+	smallTurnKeys, largeTurnKeys = 256, 512
 )
 
 // serveReady takes connections that were parked. What it cannot do at once, it leaves to other goroutines.
