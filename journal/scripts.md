@@ -28,8 +28,9 @@ The rewrite turns indexing, assignment, concatenation, constructors, `#` and `..
 Reading its source showed three more: an error that `pcall` catches detaches the upvalues of the functions outside it, a `break` leaves those of inner blocks open, and several targets of an assignment are stored too early.
 The rewrite avoids four of them, and each `pcall` gets a thread of its own for the fifth. A sixth came from a case by hand: `local f = function` saw its own name.
 
-**Its arithmetic turns `-0` into `0`, and that was left.** Doing all arithmetic in operators keeps the sign, but a loop of it then took 7.7 to 8.8 ms against 1.5 to 2.3, and four times the budget. A token bucket's script took 10 to 12 µs against 7 to 11.
-And 4 of 20,000 random scripts still differed, since Lua 5.1 keeps one constant for both zeros, and which one depends on the order of the source. [The patch](trials/signed-zero.patch) is kept.
+**Its arithmetic turns `-0` into `0`.** Doing all arithmetic in operators keeps the sign, but a loop of it then took 7.7 to 8.8 ms against 1.5 to 2.3, and four times the budget. A token bucket's script took 10 to 12 µs against 7 to 11.
+That price is paid, but for a sum with a number other than zero written in the source, such as `i+1`, which cannot be `-0`.
+4 of 20,000 random scripts still differed, since Lua 5.1 keeps one constant for both zeros, and which one depends on the order of the source. That is not copied, and the comparison now draws no product that Lua would fold.
 
 **A second search for free work** ran 58 more scripts against real processes.
 

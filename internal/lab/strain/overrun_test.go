@@ -71,7 +71,6 @@ func TestRepliesThatGrowKeepAGatewayWithinMemory(t *testing.T) {
 
 func TestDistinctLongScriptsKeepANodeWithinMemory(t *testing.T) {
 	const clients, functions, assignments = 18, 2000, 42_000 // A source has 200 KB.
-	bug := knownbug.Sometimes(t, "compiling-scripts-passes-memory", pastMemory)
 	r := start(t, devcluster.Options{Nodes: 3, Shards: 16, Memory: slowMemory})
 	client := redis.NewClient(&redis.Options{Addr: r.Nodes[0].RESP, PoolSize: clients, MaxRetries: -1, ReadTimeout: time.Minute})
 	defer client.Close()
@@ -100,6 +99,8 @@ func TestDistinctLongScriptsKeepANodeWithinMemory(t *testing.T) {
 	flood.Wait()
 	t.Logf("%d of %d scripts were taken", taken.Load(), sent.Load())
 	for _, n := range r.Nodes {
-		r.wantWithinTheSetting(bug, n.Process)
+		if r.mostResident(n.Process) > slowMemory {
+			t.Errorf("%s has passed --memory", n.Name)
+		}
 	}
 }

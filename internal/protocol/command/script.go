@@ -131,6 +131,15 @@ func (s *Script) Spend(visits int) bool { return s.runner.spend(visits) }
 // Stop ends the request, whose effects are then void.
 func (s *Script) Stop() { s.runner.Stop() }
 
+// InsistOnWaiting reports whether the script may wait for others. A first try, which has less than a whole
+// budget, may hold up a node or a connection. So that is stopped, as if it had been too long.
+func (s *Script) InsistOnWaiting() bool {
+	if s.runner.budget.Visits < shard.MaxWriteVisits {
+		s.Stop()
+	}
+	return !s.runner.Stopped()
+}
+
 // Random returns a seed.
 func (s *Script) Random() uint64 { return s.runner.random.Uint64() }
 

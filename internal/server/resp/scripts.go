@@ -2,7 +2,6 @@ package resp
 
 import (
 	"strconv"
-	"sync"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/protocol/command"
@@ -19,8 +18,7 @@ const scriptsShare = 32
 
 // scriptStore is what a server's connections share of them.
 type scriptStore struct {
-	sources  *script.Cache[[]byte] // By their digests.
-	checking sync.Mutex            // Compiling may take tens of megabytes.
+	sources *script.Cache[[]byte] // By their digests.
 }
 
 // scriptForm is one of the four commands that run a script.
@@ -177,11 +175,7 @@ func (c *conn) loadScript(source []byte) (step, *wire.Refusal) {
 	}
 	known, problem := &c.server.scripts, ""
 	c.pause()
-	c.await(func() {
-		known.checking.Lock()
-		defer known.checking.Unlock()
-		problem = script.Check(source)
-	})
+	c.await(func() { problem = script.Check(source) })
 	if problem != "" {
 		return failing(problem), nil
 	}

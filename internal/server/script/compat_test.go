@@ -70,6 +70,7 @@ func TestTheRecordedRepliesAreValkeys(t *testing.T) {
 }
 
 // grammar has choices for each word in angle brackets. The first two of each end soon.
+// The "or" keeps Lua from folding a product into the constant -0. It has one slot for both zeros, and gives each use the first.
 var grammar = map[string]string{
 	"script": "local a,b,s,t,g=1,2,'s',{},function() return 0 end a,b,s,t=<n>,<n>,<s>,<list> <do> <do> <do> return {show(a),show(b),show(s),show(<any>),show(t)}",
 	"do": "a=<n>;;s=<s>;;a,b=b,<n>;;t[#t+1]=<n>;;t[1],t[2],a=<n>,t[1] or 0,#t;;if <bool> then <do> else <do> end;;for i=1,3 do a=a+i <do> end;;" +
@@ -82,7 +83,7 @@ var grammar = map[string]string{
 	"any": "<n>;;<s>;;<bool>;;{(<s>):find(<pattern>,<small>)};;{(<s>):match(<pattern>)};;{(<s>):gsub(<pattern>,<with>,3)};;{(<s>):byte(<small>,<small>)};;" +
 		"cjson.decode(cjson.encode(<list>));;{cmsgpack.unpack(cmsgpack.pack(<list>,<s>,<n>))};;tonumber(<s>);;{select(<small>,1,2,3)};;" +
 		"{struct.unpack(<layout>,('\\1\\200\\0\\77'):rep(9))};;{unpack(t,<small>,<small>)};;redis.call('echo',<finite>);;cjson.decode(<json>..<json>..<json>)",
-	"n": "<finite>;;<small>;;a;;b;;#s;;#t;;(<n>+<n>);;(<n>-<n>);;<n>*<n>;;<n>/<finite>;;<n>%<finite>;;(- <finite>);;-a;;(<bool> and <n> or <n>);;(<finite>)^<small>;;math.floor(<n>);;math.max(<n>,<n>);;" +
+	"n": "<finite>;;<small>;;a;;b;;#s;;#t;;(<n>+<n>);;(<n>-<n>);;(<n> or 1)*<n>;;(<n> or 1)/<finite>;;<n>%<finite>;;(- <finite>);;-a;;(<bool> and <n> or <n>);;(<finite>)^<small>;;math.floor(<n>);;math.max(<n>,<n>);;" +
 		"math.fmod(<n>,<finite>);;bit.bxor(<finite>,<finite>);;bit.rol(<finite>,<small>);;(<numeral>+0);;math.abs(<n>)",
 	"small":   "1;;2;;0;;3;;5;;-1;;-2;;-7",
 	"finite":  "1;;0.1;;7;;-3.5;;255;;65536;;1e15;;123456789.125;;1e-7;;4294967297;;-1700000000123;;3e22;;0.30000000000000004",
@@ -101,7 +102,7 @@ var grammar = map[string]string{
 	"json":    "'[';;']';;'1';;',';;'\"a\\\\n\"';;'{}';;' ';;'null';;'-2.5e1';;'{\"k\":';;'}';;'true'",
 }
 
-var placeholder, minusZero = regexp.MustCompile(`<[a-z]+>`), regexp.MustCompile(`-0[^.7]`)
+var placeholder = regexp.MustCompile(`<[a-z]+>`)
 
 func drawScript(random *rand.Rand, word string, depth int) string {
 	choices := strings.Split(grammar[word], ";;")
@@ -113,8 +114,8 @@ func drawScript(random *rand.Rand, word string, depth int) string {
 	})
 }
 
-// show tells all the digits of a number. It hides the sign of a zero, which gopher-lua's arithmetic does not keep.
-const show = `local function show(v) if type(v)=='number' then return v==0 and '0' or v~=v and 'nan' or ('%.17g'):format(v) end
+// show tells all the digits of a number.
+const show = `local function show(v) if type(v)=='number' then return v~=v and 'nan' or ('%.17g'):format(v) end
 if type(v)~='table' then return tostring(v) end local r={} for i=1,9 do r[i]=show(v[i]) end return table.concat(r,',') end `
 
 func TestRandomScriptsAgreeWithValkey(t *testing.T) {
@@ -125,7 +126,6 @@ func TestRandomScriptsAgreeWithValkey(t *testing.T) {
 		got, _ := b.eval(show + source)
 		want := valkey(show + source)
 		switch {
-		case got != want && minusZero.MatchString(want): // See show.
 		case got[0] == '-' && want[0] == '-': // Lua's own errors name the variable at fault.
 			failures++
 		case got != want:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	lua "github.com/yuin/gopher-lua"
 	"github.com/yuin/gopher-lua/parse"
@@ -38,15 +39,63 @@ type program struct {
 
 // Check returns the error that every run of a script would have, or "".
 func Check(source []byte) string {
-	visits := shard.MaxWriteVisits
-	p := compile(source, func(spent int) bool {
-		visits -= spent
-		return visits >= 0
-	})
+	p := compile(source, &wholeBudget{shard.MaxWriteVisits})
 	if p == nil {
 		return "TOOLARGE the script would take too long to compile"
 	}
 	return p.problem
+}
+
+// payer is the request that a compilation is for.
+type payer interface {
+	// Spend reports whether the request may go on.
+	Spend(visits int) bool
+	// InsistOnWaiting reports whether the request may wait for others. If not, it is stopped, and will come again.
+	InsistOnWaiting() bool
+}
+
+// wholeBudget is a payer with a write's visits.
+type wholeBudget struct{ visits int }
+
+func (b *wholeBudget) Spend(visits int) bool {
+	b.visits -= visits
+	return b.visits >= 0
+}
+
+func (*wholeBudget) InsistOnWaiting() bool { return true }
+
+// longCompileVisits stand for about a megabyte of the compiler's memory. A source may take 64 of them.
+const longCompileVisits = 1500
+
+// longCompiles lets a process have one at a time.
+var longCompiles sync.Mutex
+
+// compilation charges a payer, and takes the turn of longCompiles once it needs that.
+type compilation struct {
+	payer
+	spent   int
+	hasTurn bool
+}
+
+func (c *compilation) spend(visits int) bool {
+	if !c.Spend(visits) {
+		return false
+	}
+	c.spent += visits
+	if c.spent <= longCompileVisits || c.hasTurn {
+		return true
+	}
+	c.hasTurn = c.InsistOnWaiting()
+	if c.hasTurn {
+		longCompiles.Lock()
+	}
+	return c.hasTurn
+}
+
+func (c *compilation) end() {
+	if c.hasTurn {
+		longCompiles.Unlock()
+	}
 }
 
 // OnlyReads reports that a script's first line has the flag no-writes.
@@ -55,9 +104,11 @@ func OnlyReads(source []byte) bool {
 	return readOnly
 }
 
-// compile returns nil if spend has refused.
-func compile(source []byte, spend func(visits int) bool) *program {
-	if !spend(len(source) / parsedBytesPerVisit) {
+// compile returns nil if the request has stopped.
+func compile(source []byte, request payer) *program {
+	c := compilation{payer: request}
+	defer c.end()
+	if !c.spend(len(source) / parsedBytesPerVisit) {
 		return nil
 	}
 	p := &program{bytes: len(source) * compiledBytesPerByte}
@@ -65,7 +116,7 @@ func compile(source []byte, spend func(visits int) bool) *program {
 		return p
 	}
 	var err error
-	p.main, err = compileChunk(source, spend)
+	p.main, err = compileChunk(source, c.spend)
 	switch {
 	case errors.Is(err, errStopped):
 		return nil

@@ -35,7 +35,7 @@ func New(scriptBytes, cacheBytes int) *Interpreter {
 func (in *Interpreter) Run(request *command.Script) {
 	p, cached := in.programs.Get(request.Source)
 	if !cached {
-		if p = compile(request.Source, request.Spend); p == nil {
+		if p = compile(request.Source, request); p == nil {
 			return
 		}
 		in.programs.Put(request.Source, p, p.bytes)

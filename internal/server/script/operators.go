@@ -20,8 +20,7 @@ const (
 	opWeigh       = "(weigh)" // It takes one side of a comparison.
 	opValues      = "(values)"
 	opBound       = "(bound)"
-	opModulo      = "(modulo)"
-	opPower       = "(power)"
+	opNegate      = "(negate)"
 	opRun         = "(run)" // It is redis.call as a statement.
 )
 
@@ -39,18 +38,19 @@ var operators = natives{
 	opValues:      passValues,
 	opRun:         runOrThrow,
 	opBound:       loopBound,
-	opModulo:      arithmetic("__mod", modulo),
-	opPower:       arithmetic("__pow", frame.power),
+	opNegate:      negate,
+
+	// gopher-lua's own arithmetic loses the sign of a zero, and differs from Lua's for strings, remainders and powers.
+	"+": arithmetic("__add", func(_ frame, a, b float64) float64 { return a + b }),
+	"-": arithmetic("__sub", func(_ frame, a, b float64) float64 { return a - b }),
+	"*": arithmetic("__mul", func(_ frame, a, b float64) float64 { return a * b }),
+	"/": arithmetic("__div", func(_ frame, a, b float64) float64 { return a / b }),
+	"%": arithmetic("__mod", modulo),
+	"^": arithmetic("__pow", frame.power),
 }
 
-// stringArithmetic is in the metatable of strings, so that gopher-lua never parses one itself.
-var stringArithmetic = natives{
-	"__add": arithmetic("__add", func(_ frame, a, b float64) float64 { return a + b }),
-	"__sub": arithmetic("__sub", func(_ frame, a, b float64) float64 { return a - b }),
-	"__mul": arithmetic("__mul", func(_ frame, a, b float64) float64 { return a * b }),
-	"__div": arithmetic("__div", func(_ frame, a, b float64) float64 { return a / b }),
-	"__unm": negateString,
-}
+// stringArithmetic is in the metatable of strings, so that gopher-lua never parses one itself in the sums that are left to it.
+var stringArithmetic = natives{"__add": operators["+"], "__sub": operators["-"]}
 
 // maxHandlers bounds a chain of __index or __newindex.
 const maxHandlers = 12
@@ -186,10 +186,10 @@ func modulo(_ frame, a, b float64) float64 {
 	return a - float64(math.Floor(a/b)*b) // The conversion forbids a fused operation.
 }
 
-func negateString(f frame) int {
+func negate(f frame) int {
 	n, ok := f.toNumber(f.Get(1))
 	if !ok {
-		f.fail("attempt to perform arithmetic on a string value")
+		return f.result(f.byHandler("__unm", "perform arithmetic on", f.Get(1), f.Get(1)))
 	}
 	return f.resultNumber(-n)
 }

@@ -286,21 +286,32 @@ func (r *rewriter) expression(expression ast.Expr) ast.Expr {
 		}
 	case *ast.ArithmeticOpExpr:
 		e.Lhs, e.Rhs = r.expression(e.Lhs), r.expression(e.Rhs)
-		if name, replaced := arithmeticOperators[e.Operator]; replaced {
-			return operate(e, name, e.Lhs, e.Rhs)
+		if !isPlainSum(e) {
+			return operate(e, e.Operator, e.Lhs, e.Rhs)
 		}
 	case *ast.UnaryLenOpExpr:
 		return operate(e, opLength, r.expression(e.Expr))
 	case *ast.UnaryMinusOpExpr:
 		e.Expr = r.expression(e.Expr)
+		if !isNonzeroLiteral(e.Expr) {
+			return operate(e, opNegate, e.Expr)
+		}
 	case *ast.UnaryNotOpExpr:
 		e.Expr = r.expression(e.Expr)
 	}
 	return expression
 }
 
-// arithmeticOperators are those that gopher-lua computes otherwise than Lua does.
-var arithmeticOperators = map[string]string{"%": opModulo, "^": opPower}
+// isPlainSum reports a sum or a difference that cannot be -0, which is all that gopher-lua gets wrong in those.
+func isPlainSum(e *ast.ArithmeticOpExpr) bool {
+	return (e.Operator == "+" || e.Operator == "-") && (isNonzeroLiteral(e.Lhs) || isNonzeroLiteral(e.Rhs))
+}
+
+// isNonzeroLiteral takes an expression that has been rewritten.
+func isNonzeroLiteral(e ast.Expr) bool {
+	literal, is := e.(*ast.NumberExpr)
+	return is && literal.Value[0] != '0'
+}
 
 func (r *rewriter) call(e *ast.FuncCallExpr) {
 	if e.Func != nil {
