@@ -83,7 +83,7 @@ The first version never took a primary out of its region, which left a group wit
 ## What was not merged
 
 The aim was one rule for all slow and busy members. The members' comparison of machines is gone, with its message, its handover after 3 s, its wait before a return, and its order of recruits.
-The verdicts on disks, on links that lose packets, and on a primary that is busy for 40 s remain, in about 700 lines. The host's figure cannot see any of their causes, and they must act without a planner's sweep.
+The verdicts on disks, on links that lose packets, and on a primary that is busy for 40 s remain, in about 700 lines. The host's figure cannot see any of their causes, and they must act without a planner's sweep. They were [later made one count](one-rule-for-slow-members.md).
 
 ## The price
 

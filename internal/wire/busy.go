@@ -7,6 +7,12 @@ type Busy struct{}
 
 func (*Busy) walk(*codec) {}
 
+// Overworked follows each Ping and Pong from a member that has more work than processor time, though it gets
+// a fair amount of that. It is sent from shard.Level5 on.
+type Overworked struct{}
+
+func (*Overworked) walk(*codec) {}
+
 // Contended follows a Pong from a node of release 6e8a7280 that has to share its processors. It is ignored.
 type Contended struct{ By uint8 }
 

@@ -30,7 +30,7 @@ func TestTwoMembersOnFullMachinesLoseTheirSeats(t *testing.T) {
 				load 50ms
 				starve `+full+` 200ms
 				contend `+full+` 8
-				within 10s `+full+`.member=no size=3 writable=yes
+				within 7s `+full+`.member=no size=3 writable=yes
 			`)
 		})
 	}

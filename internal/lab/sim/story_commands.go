@@ -98,6 +98,13 @@ var commands = map[string]func(s *story, args []string){
 			n.starvedFor = s.duration(args[1])
 		}
 	},
+	"overwork": func(s *story, args []string) { // As starve, but the nodes' own work is the cause.
+		for _, n := range s.named(args[0]) {
+			p, longest := n.process, s.duration(args[1])
+			n.starvedFor = longest
+			p.input(func() { p.core.SetOverworked(longest > 0) })
+		}
+	},
 	"contend": func(s *story, args []string) {
 		for _, n := range s.named(args[0]) {
 			n.contention = placement.Contention(s.number(args[1]))

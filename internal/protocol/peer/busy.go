@@ -10,9 +10,12 @@ import (
 // A busy node waits graceFactor times a peer's longest delay, which includes one of its own.
 const graceFactor = 3
 
+// load is what a peer said of itself when it last pinged or answered.
+type load struct{ busy, overworked bool }
+
 // fellow is what a node keeps of a peer that has been in a sync set with it.
 type fellow struct {
-	busy   bool
+	said   load
 	joined bool
 	shard  shard.ID // One that both hold.
 }
@@ -23,6 +26,9 @@ func (p *Peer) Join(id shard.ID) { p.joined, p.shard = true, id }
 func (p *Peer) tellLoad() {
 	if p.joined && p.table.Busy() {
 		p.Send(wire.Control, p.shard, &wire.Busy{})
+	}
+	if p.joined && p.table.local.Overworked {
+		p.Send(wire.Control, p.shard, &wire.Overworked{})
 	}
 }
 
@@ -67,10 +73,16 @@ func (t *Table) Load() time.Duration { return t.load }
 func (t *Table) Busy() bool { return t.load >= busyFrom }
 
 // OnBusy takes the message that follows a busy peer's ping or answer.
-func (p *Peer) OnBusy() { p.busy = true }
+func (p *Peer) OnBusy() { p.said.busy = true }
 
 // Busy reports that the peer was short of processor time when it last pinged or answered.
-func (p *Peer) Busy() bool { return p.busy }
+func (p *Peer) Busy() bool { return p.said.busy }
+
+// OnOverworked takes the message that follows an overworked peer's ping or answer.
+func (p *Peer) OnOverworked() { p.said.overworked = true }
+
+// Overworked reports that the peer's own work explained its delays when it last pinged or answered.
+func (p *Peer) Overworked() bool { return p.said.overworked }
 
 // Swamped reports that the peer or this node is far behind with its work, again and again.
 func (p *Peer) Swamped() bool { return p.Slack() >= slackFactor*swampedFrom }
@@ -82,7 +94,7 @@ func (s *stall) covers(at, after shard.Instant) bool { return s.at > after && at
 // member since a time. Replacing the peer would then only add to the work.
 func (p *Peer) SharesLoad(since shard.Instant) bool {
 	t := p.table
-	return t.Busy() && p.busy && p.Habit() <= slackFactor*t.load || t.stall.covers(t.local.Now, since)
+	return t.Busy() && p.said.busy && p.Habit() <= slackFactor*t.load || t.stall.covers(t.local.Now, since)
 }
 
 // Grace returns how much longer than usual to wait for a peer that has been a fellow
@@ -102,7 +114,7 @@ func (p *Peer) Grace(since, owed shard.Instant) time.Duration {
 	if t.Busy() {
 		wait = max(wait, graceFactor*max(p.late.worst(owed), p.lastTrip-p.RoundTrip()))
 	}
-	if t.Busy() || p.busy || stalled { // The wait counts from its last frame.
+	if t.Busy() || p.said.busy || stalled { // The wait counts from its last frame.
 		wait = max(wait, p.Slack()) + max(0, p.HeardAt.Sub(owed))
 	}
 	return min(wait, MaxWait)

@@ -88,7 +88,7 @@ func (p *Peer) Heard(boot shard.BootID) {
 	if boot != p.Boot {
 		p.Boot, p.clock, p.leaving, p.downAt = boot, freshness.Clock{}, false, 0
 		p.Lookout, p.stoppedAt = freshness.Lookout{}, 0
-		p.history, p.busy = freshness.History{}, false
+		p.history, p.said = freshness.History{}, load{}
 	}
 }
 
@@ -134,7 +134,7 @@ func (p *Peer) OnPing(m *wire.Ping) {
 	local := p.table.local
 	p.noticeStop(m.Sent)
 	p.leaving = p.leaving || m.Leaving
-	p.Below, p.busy = Census{Followers: m.Followers, Lagging: m.Lagging}, false
+	p.Below, p.said = Census{Followers: m.Followers, Lagging: m.Lagging}, load{}
 	p.sendPong(wire.Pong{Asker: p.Boot, Sent: m.Sent, Read: local.Now, Leaving: local.Leaving})
 	p.tellLoad()
 }
@@ -145,7 +145,7 @@ func (p *Peer) OnPong(m *wire.Pong) {
 	if m.Asker != local.Self.Boot || m.Sent > local.Now {
 		return
 	}
-	p.leaving, p.busy = p.leaving || m.Leaving, false
+	p.leaving, p.said = p.leaving || m.Leaving, load{}
 	p.Read, p.unheardUntil = m.Read, 0
 	if p.noticeStop(m.Read); !p.clock.Keen(local.Now) {
 		p.timedSince = local.Now

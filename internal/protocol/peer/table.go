@@ -40,6 +40,8 @@ type Local struct {
 	Absences int
 	// TrustsDisks is the operator's word that no machine is resumed from a snapshot. Nothing then counts as an absence.
 	TrustsDisks bool
+	// Overworked says that the node's own work explains its delays. It is false below shard.Level5, whose planner relieves such nodes.
+	Overworked bool
 	// Disk is as of its last change of Space or Stalled.
 	Disk wire.DiskStatus
 	// Level is the cluster's feature level. It never falls, and other nodes may learn of a rise sooner or later.

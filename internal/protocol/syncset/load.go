@@ -1,10 +1,8 @@
 package syncset
 
 import (
-	"slices"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -12,12 +10,10 @@ import (
 
 // load is how busy a node has been. It is judged once for all shards, so they move together.
 type load struct {
-	fellows   time.Duration // The least Habit of the other members, so far in this tick.
-	compared  bool
-	busySince shard.Instant // Zero while it is calm.
-	calmSince shard.Instant // Zero while it is busy.
-	busyAt    map[shard.NodeID]shard.Instant
-	alibi     alibi
+	fellows  time.Duration // The least Habit of the other members, so far in this tick.
+	compared bool
+	busyAt   map[shard.NodeID]shard.Instant // When each member, or this node, last was.
+	alibi    alibi
 }
 
 // compare notes how late the other members of a full sync set answer. If all do, the cause is here.
@@ -38,54 +34,18 @@ func (s *Set) compare() {
 	s.seekAlibi()
 }
 
-func (l *load) tick(peers *peer.Table, now shard.Instant) {
-	peers.JudgeLoad(l.alibi.discount(l.fellows, now))
+func (l *load) tick(host *replica.Host) {
+	host.Peers.JudgeLoad(l.alibi.discount(l.fellows, host.Now))
 	l.fellows, l.compared = 0, false
-	switch busy := peers.Busy(); {
-	case busy && l.busySince == 0:
-		l.busySince, l.calmSince = now, 0
-	case !busy && l.calmSince == 0:
-		l.busySince, l.calmSince = 0, now
+	if host.Peers.Busy() {
+		l.busyAt[host.Self.Node] = host.Now
 	}
 }
 
-// lasted reports that a state which began at a time, if at all, has held for overloadAfter of this term.
-func (p *primary) lasted(since shard.Instant) bool {
-	return since != 0 && p.host.Now.Sub(max(since, p.term.since)) >= overloadAfter
-}
-
-// calm reports that a node would have said so if it had lately been busy, and has not.
-func (p *primary) calm(node *peer.Peer) bool {
-	busyAt, was := p.node.load.busyAt[node.ID]
-	return !node.Busy() && (!was || p.host.Now.Sub(busyAt) >= overloadAfter/2)
-}
-
-// relieves reports that a member would do better than this busy primary. The cause may be a burst, which has to be outlasted.
-// The planner acts sooner if other programs fill the machine.
-func (p *primary) relieves(o *other) bool {
-	return !p.inheritedLoad && p.lasted(p.node.load.busySince) && p.calm(o.peer)
-}
-
-// shedLoad hands a sound sync set to the nearest secondary that is not busy, if this node cannot keep up (S7).
-// One that followed a busy primary must have kept up first. Otherwise the load is the cause, and the shard stays.
-func (p *primary) shedLoad() bool {
-	if p.inheritedLoad = p.inheritedLoad && !p.lasted(p.node.load.calmSince); !slices.ContainsFunc(p.others, p.relieves) {
-		return false
-	}
-	heirs := p.successors()
-	heir := p.find(heirs[0])
-	if heir.peer.Busy() {
-		heir = p.find(heirs[1])
-	}
-	if !p.relieves(heir) {
-		return false
-	}
-	if !p.toldLoad {
-		p.toldLoad = true
-		p.copy.Note(replica.ShedLoad, heir.Node, "it has been busy for "+overloadAfter.String())
-	}
-	heir.peer.Send(wire.Control, p.copy.ID, &wire.Handover{Epoch: p.copy.Config().Epoch})
-	return true
+// calm reports that a member would have said so if it had lately been busy, and has not.
+func (p *primary) calm(o *other) bool {
+	busyAt, was := p.node.load.busyAt[o.Node]
+	return o.stage == listed && !o.peer.Busy() && (!was || p.host.Now.Sub(busyAt) >= calmAfter)
 }
 
 // noteLoss finds out whether the links to both secondaries keep stalling, while this node's steps are on time.
@@ -95,7 +55,7 @@ func (p *primary) noteLoss() {
 	onlyHere := func(o *other) bool {
 		return o.stage == listed && o.peer.Stalls() && !o.peer.Busy()
 	}
-	p.inheritedLoss = p.inheritedLoss && (!p.lasted(p.term.since) || p.host.Peers.Load() > 0)
+	p.inheritedLoss = p.inheritedLoss && (p.host.Now.Sub(p.term.since) < overloadAfter || p.host.Peers.Load() > 0)
 	if p.inheritedLoss || p.host.Peers.Slack() > 0 || count(p.others, onlyHere) < shard.FullSet-1 {
 		p.lossySince = 0
 	} else if p.lossySince == 0 {

@@ -42,7 +42,6 @@ type roster struct {
 	inheritedStall bool           // Its predecessor made no progress, and offered it the shard.
 	inheritedLoss  bool           // Its predecessor was slow, and it has yet to show that its own links are sound.
 	inheritedWrite bool           // Its predecessor may or may not have confirmed one in its log.
-	toldLoad       bool           // It has said why its load makes it hand over.
 	search         search
 	course         course
 	dismissals     map[shard.NodeID]shard.Instant
@@ -132,7 +131,7 @@ func (p *primary) reviewMembers() {
 	p.considerYield()
 	if settled {
 		p.search = search{}
-		if !p.relieve() && !p.shedLoss() && !p.shedLoad() && !p.tryQuicker() && !p.rejoin() {
+		if !p.relieve() && !p.shedLoss() && !p.tryQuicker() && !p.rejoin() {
 			p.steer()
 		}
 		return
@@ -267,21 +266,26 @@ func (p *primary) evicted(o *other) {
 	p.copy.Note(replica.Evicted, o.Node, reason)
 }
 
-// considerHandover asks a secondary to take over from a primary that is leaving,
-// or has a slow or hung disk. If the best one does not, the next is asked.
+// considerHandover asks a secondary to take over from a primary that is leaving or slow,
+// or has a hung disk. If the best one does not, the next is asked.
 func (p *primary) considerHandover() {
 	hangs := p.ownDiskHangs() && !p.replacesHungFirst()
-	slowDisk := hangs || p.node.slow(&p.ownDisk) || p.aloneBehind(p.ownDisk.delay)
-	if !p.host.Leaving && !slowDisk {
+	slow, starves := p.node.slow(&p.ownDisk), p.ownDisk.cause == starvedPrimary
+	starved := slow && starves && slices.ContainsFunc(p.others, p.calm)
+	slowDisk := hangs || slow && !starves || p.aloneBehind(p.ownDisk.delay)
+	if !p.host.Leaving && !slowDisk && !starved {
 		p.handoverSince = 0
 		return
 	}
 	if p.handoverSince == 0 {
 		p.handoverSince = p.host.Now
+		if starved {
+			p.copy.Note(replica.ShedLoad, "", "it has lacked a processor for "+overloadAfter.String())
+		}
 	}
 	fit := slices.DeleteFunc(p.successors(), func(m shard.Member) bool {
 		o := p.find(m)
-		return o.fault != sound || hangs && o.owesFor(choiceWait)
+		return o.fault != sound || hangs && o.owesFor(choiceWait) || starved && !p.calm(o)
 	})
 	if len(fit) > 0 {
 		successor := fit[int(p.host.Now.Sub(p.handoverSince)/handoverWait)%len(fit)]

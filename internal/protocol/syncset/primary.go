@@ -44,8 +44,8 @@ type batch struct {
 type progress struct {
 	synced shard.Position
 	delay  *delay
-	spells spells
-	slowness
+	cause  cause         // Of its delay, as of the last tick.
+	blame  time.Duration // See slow.go.
 	// owedSince is when it was first seen to lack what it was sent, if it has synced nothing since.
 	owedSince shard.Instant
 }

@@ -56,7 +56,7 @@ func (p *primary) content() bool {
 	}
 	lately := func(at shard.Instant) bool { return at != 0 && p.host.Now.Sub(at) < shardPatience }
 	intent := &p.testimonies.intent
-	handsOver := p.handoverSince != 0 || p.losesPackets() || lately(p.yieldedAt) || slices.ContainsFunc(p.others, p.relieves)
+	handsOver := p.handoverSince != 0 || p.losesPackets() || lately(p.yieldedAt)
 	steers := full && (!p.course.charted || p.course.urgent) || lately(p.cohort.steppedAt) || p.fullMember() != ""
 	swaps := p.renewing() || p.witnessesOutdated() || intent.Epoch == p.copy.Config().Epoch && len(intent.Nodes) > 0
 	return !handsOver && !steers && !swaps
@@ -153,12 +153,12 @@ func (s *Set) Wake(sentry *Set) {
 }
 
 func (p *primary) learnFrom(sentry *primary) {
-	p.ownDisk.slowness, p.lossySince = sentry.ownDisk.slowness, sentry.lossySince
+	p.ownDisk.blame, p.ownDisk.cause, p.lossySince = sentry.ownDisk.blame, sentry.ownDisk.cause, sentry.lossySince
 	p.inheritedLoad, p.inheritedLoss = p.inheritedLoad && sentry.inheritedLoad, p.inheritedLoss && sentry.inheritedLoss
 	for _, o := range p.others {
 		if seen := sentry.find(o.Member); seen != nil {
 			o.heardAt, o.space, o.fairTrip = max(o.heardAt, seen.heardAt), seen.space, seen.fairTrip
-			o.slowness, o.outpacedFor, o.leastDelay = seen.slowness, seen.outpacedFor, seen.leastDelay
+			o.blame, o.outpacedFor, o.leastDelay = seen.blame, seen.outpacedFor, seen.leastDelay
 		}
 	}
 }

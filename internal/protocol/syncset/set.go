@@ -219,6 +219,8 @@ func (s *Set) Handle(from *peer.Peer, m wire.Message) bool {
 		}
 	case *wire.Busy:
 		from.OnBusy()
+	case *wire.Overworked:
+		from.OnOverworked()
 	case *wire.Suspect:
 		s.onSuspect(from, m)
 	case *wire.Opinion:

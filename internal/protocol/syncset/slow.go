@@ -7,10 +7,36 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// slowness is the case against one member.
-type slowness struct {
-	slowFor    time.Duration
-	excusedFor time.Duration // How long it has meanwhile kept up only because another member was slow too.
+// One rule decides that a member is slow, be it a secondary or the primary. It gathers blame while it alone holds the
+// writes up, at a rate that goes by the cause, and loses its seat once it has slowAfter of it. It is cleared when it is quick.
+// journal/one-rule-for-slow-members.md has the reasons.
+
+// cause is what explains a member's delay.
+type cause uint8
+
+const (
+	// ownFault is its disk or its link, which a replacement would not share.
+	ownFault cause = iota
+	// starvedSecondary and starvedPrimary get too little of a processor. That may be a burst, which has to be outlasted.
+	// The planner acts sooner if it sees other programs fill the machine.
+	starvedSecondary
+	starvedPrimary
+	// workload is the work of the seat itself, which would follow the seat to any other node.
+	workload
+)
+
+// share returns how much of a time counts against a member.
+func (c cause) share(elapsed time.Duration) time.Duration {
+	switch c {
+	case ownFault:
+		return elapsed
+	case starvedSecondary:
+		return elapsed / (starvedAfter / slowAfter)
+	case starvedPrimary:
+		return elapsed / (overloadAfter / slowAfter)
+	default: // It makes up for the moments in which work looks like a slow disk.
+		return -elapsed
+	}
 }
 
 // advance moves a disk's progress, and notes how long that took.
@@ -56,41 +82,85 @@ func (p *primary) measureDelays() {
 			if !p.prompt(o) {
 				o.delay.tardyAt = p.host.Now
 			}
-			mayBeLoad := !o.delay.dueToDisk(p.host.Now)
-			o.delay.shared = mayBeLoad && o.peer.SharesLoad(o.since)
-			o.delay.starved = mayBeLoad && p.host.Peers.Load() > 0 && o.peer.Lateness() > o.delay.smooth/4
+			o.cause = p.causeOf(o)
 			disks = append(disks, &o.progress)
 		}
 	}
+	p.noteOwnCause(disks)
 	p.measurePair(disks)
-	p.noteStarvedPair()
 	for _, disk := range disks {
-		p.countSpells(disk, disks)
-		switch keepsUp := disk.keepsUpWith(disks); {
-		case keepsUp && disk.delay.starved: // Its delays come and go, so one good moment clears little.
-			disk.slowFor = max(0, disk.slowFor-Tick/starvedFactor/starvedFactor)
-			p.node.keepsUp(disk.delay)
-		case keepsUp && disk.onlyExcused():
-			disk.excusedFor += Tick
-		case keepsUp:
-			disk.slowness = slowness{}
-			p.node.keepsUp(disk.delay)
-		case disk.delay.blame() > 0:
-			disk.slowFor, disk.delay.soundAt = disk.slowFor+disk.delay.blame(), 0
-		}
+		p.weigh(disk, disks)
 	}
 }
 
-// noteStarvedPair finds out whether both secondaries are short of processor time, while the primary keeps up with
-// the same writes. They then do not excuse each other. That takes as long as among busy nodes.
-func (p *primary) noteStarvedPair() {
+// causeOf returns what explains a secondary's delay.
+func (p *primary) causeOf(o *other) cause {
+	answersLate := o.peer.Lateness() > o.delay.smooth/slowFactor
+	switch {
+	case o.delay.dueToDisk(p.host.Now):
+		return ownFault
+	case o.peer.SharesLoad(o.since), o.peer.Overworked() && (answersLate || o.peer.Busy()):
+		return workload
+	case answersLate && p.host.Peers.Load() > 0, p.onlySecondariesBusy():
+		return starvedSecondary
+	}
+	return ownFault
+}
+
+// noteOwnCause finds out whether this node lacks a processor. One that followed a busy primary
+// must have kept up first. Otherwise the load is the cause.
+func (p *primary) noteOwnCause(members []*progress) {
+	busyAt := max(p.node.load.busyAt[p.host.Self.Node], p.term.since)
+	p.inheritedLoad = p.inheritedLoad && p.host.Now.Sub(busyAt) < overloadAfter
+	starves := p.host.Peers.Busy() && !p.host.Overworked && !p.inheritedLoad
+	own := &p.ownDisk
+	if !starves && own.cause == starvedPrimary {
+		own.blame = 0 // It says nothing of the disk.
+	}
+	own.cause = ownFault
+	if starves && own.delay.smooth <= p.bar(own, members) {
+		own.cause = starvedPrimary
+	}
+}
+
+func (p *primary) onlySecondariesBusy() bool {
 	busy := func(o *other) bool { return o.stage == listed && o.peer.Busy() }
-	paired := !p.host.Peers.Busy() && count(p.others, busy) == shard.FullSet-1
-	for _, o := range p.others {
-		if o.delay.paired = paired; paired {
-			o.delay.starved = true
+	return !p.host.Peers.Busy() && count(p.others, busy) == shard.FullSet-1
+}
+
+// weigh brings a member's blame up to date.
+func (p *primary) weigh(disk *progress, members []*progress) {
+	d, elapsed := disk.delay, p.node.sinceTick
+	bar := p.bar(disk, members)
+	switch {
+	case disk.cause == starvedPrimary: // Its own steps are late, so every delay that it measures is long.
+		disk.blame += disk.cause.share(elapsed)
+	case d.smooth > bar:
+		if d.waiting() > bar {
+			disk.blame, d.soundAt = max(0, disk.blame+disk.cause.share(elapsed)), 0
+		}
+	case d.smooth > quickBelow+d.leeway, disk.cause == starvedSecondary: // It has not shown that it is well.
+		disk.blame = max(0, disk.blame-elapsed/forgiveFactor)
+		p.node.keepsUp(d)
+	default:
+		disk.blame = 0
+		p.node.keepsUp(d)
+	}
+}
+
+// bar returns the delay above which a member alone holds the writes up. Two starved secondaries
+// do not excuse each other while the primary keeps up with the same writes.
+func (p *primary) bar(disk *progress, members []*progress) time.Duration {
+	if disk != &p.ownDisk && p.onlySecondariesBusy() {
+		members = members[:1]
+	}
+	var slowest time.Duration
+	for _, m := range members {
+		if m != disk {
+			slowest = max(slowest, m.delay.smooth)
 		}
 	}
+	return slowFloor + disk.delay.leeway + slowFactor*slowest
 }
 
 // prompt reports that a member answers rounds on time.
@@ -103,42 +173,13 @@ func (d *delay) dueToDisk(now shard.Instant) bool {
 	return d.smooth > slowPairFloor+d.leeway && now.Sub(d.tardyAt) > d.smooth
 }
 
-// onlyExcused reports that a member which was slow has not become quick. Another's hiccup
-// then only halts the count. If the others are slow most of the time, it is overload, and the count ends.
-func (disk *progress) onlyExcused() bool {
-	return disk.slowFor > 0 && disk.delay.smooth > quickBelow+disk.delay.leeway && disk.excusedFor < maxExcused
-}
-
-// blame returns how much of the last tick counts against a member that was slow in it.
-func (d *delay) blame() time.Duration {
-	switch {
-	case d.shared: // A recruit would meet the same load.
-		return 0
-	case !d.current && d.standsFor == 0:
-		return 0
-	case d.starved:
-		return Tick / starvedFactor
-	}
-	return Tick
-}
-
-// keepsUpWith compares a member with the slowest of the others.
-func (disk *progress) keepsUpWith(members []*progress) bool {
-	var slowest time.Duration
-	for _, m := range members {
-		if pair := m.delay.paired && disk.delay.paired; m != disk && !pair {
-			slowest = max(slowest, m.delay.smooth)
-		}
-	}
-	return disk.delay.smooth <= slowFloor+disk.delay.leeway+slowFactor*slowest
-}
-
 // excuseOutages forgets the delays of members that are lost or just back, since an outage
 // is judged as silence. It reports whether there are any.
 func (p *primary) excuseOutages() (found bool) {
 	for _, o := range p.others {
 		if o.stage == listed && (o.fault >= silent || o.peer.Healing()) {
-			*o.delay, o.slowness, o.spells, o.outpacedFor, found = delay{proven: o.delay.proven, hang: o.delay.hang}, slowness{}, spells{}, 0, true
+			*o.delay = delay{proven: o.delay.proven, hang: o.delay.hang}
+			o.blame, o.outpacedFor, found = 0, 0, true
 		}
 	}
 	return found
@@ -158,7 +199,7 @@ func (n *Node) keepsUp(d *delay) {
 // such member did not help, the cause is likely one that they share, such as a link.
 // The member that other shards have just evicted is not its own replacement.
 func (n *Node) slow(d *progress) bool {
-	return d.slowFor >= slowAfter && (d.delay.proven || d.delay.evicted || d.slowFor >= n.slowBar) || d.spells.count >= slowSpells
+	return d.blame >= slowAfter && (d.delay.proven || d.delay.evicted || d.blame >= n.slowBar)
 }
 
 // benchSlow follows the eviction of a slow member.

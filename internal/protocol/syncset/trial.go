@@ -29,7 +29,9 @@ func (p *primary) measurePair(members []*progress) {
 			if o.outpacedFor == 0 || o.delay.smooth < o.leastDelay {
 				o.leastDelay = o.delay.smooth
 			}
-			o.outpacedFor += o.delay.blame()
+			if o.delay.waiting() > 0 {
+				o.outpacedFor = max(0, o.outpacedFor+o.cause.share(p.node.sinceTick))
+			}
 		} else {
 			o.outpacedFor = 0
 		}

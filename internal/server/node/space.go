@@ -8,6 +8,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/volume"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/sys/threads"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -39,9 +40,10 @@ func (n *node) diskNeeds() volume.Needs {
 	return needs
 }
 
-// watchDisk keeps the log, the protocol and the operator informed of the disk. The same step tries the lanes, and tells of unanswered writes.
+// watchDisk keeps the log, the protocol and the operator informed of the disk. The same step tries the lanes, and tells of unanswered writes and of overwork.
 func (n *node) watchDisk(ctx context.Context) {
 	var keptUpAt shard.Instant
+	var work threads.Work
 	n.volume.Watch(ctx, n.diskNeeds, func(disk wire.DiskStatus) {
 		now, was := clock.Now(), n.disk()
 		if keptUpAt == 0 || !(loggedState{n.state, n.log}).Backlogged() {
@@ -56,10 +58,11 @@ func (n *node) watchDisk(ctx context.Context) {
 			n.log.Fit(disk.Free, disk.Reserve)
 		}
 		n.diskStatus.Store(&disk)
-		unanswered := n.forwarder.unanswered()
+		unanswered, overworked := n.forwarder.unanswered(), work.Overworked()
 		n.engine.step(func(c *core.Core) {
 			c.SetDisk(disk)
 			c.SetUnanswered(unanswered)
+			c.SetOverworked(overworked)
 			c.TryLanes()
 		})
 		if disk.Space != was.Space || (disk.Stalled > 0) != (was.Stalled > 0) {
