@@ -24,9 +24,11 @@ const (
 	TypeHash      Type = shard.TypeHash
 	TypeSet       Type = shard.TypeSet
 	TypeSortedSet Type = shard.TypeSortedSet
+	TypeList      Type = shard.TypeList
 )
 
 // Member is a field of a hash with its Value, a member of a sorted set with its Score, or a member of a set.
+// In a list it is a Value, and its Name is a whole number: its place. Places rise from left to right, and may have gaps.
 type Member struct {
 	Name  string
 	Value []byte
@@ -168,10 +170,11 @@ func (s *Session) Type(ctx context.Context, key string, opts ...ReadOption) (Ite
 	return item, err
 }
 
-var scanCommands = map[Type]string{TypeHash: "hscan", TypeSet: "sscan", TypeSortedSet: "zscan"}
+var scanCommands = map[Type]string{TypeHash: "hscan", TypeSet: "sscan", TypeSortedSet: "zscan", TypeList: "cs.lscan"}
 
 // Members yields a collection of any type and size, page after page and in no order, and stops after an error.
 // It is no snapshot, but yields a member that is there all the while exactly once.
+// A list comes in order. An LINSERT, or an LREM in a short list, moves values meanwhile.
 func (s *Session) Members(ctx context.Context, key string, opts ...ReadOption) iter.Seq2[Member, error] {
 	return func(yield func(Member, error) bool) {
 		item, err := s.Type(ctx, key, opts...)
@@ -201,7 +204,7 @@ func (s *Session) Members(ctx context.Context, key string, opts ...ReadOption) i
 
 func (r Reply) members(t Type) []Member {
 	switch t {
-	case TypeHash:
+	case TypeHash, TypeList:
 		return eachOf(r, 2, func(r Reply) Member { return Member{Name: string(r[0]), Value: r[1]} })
 	case TypeSortedSet:
 		return eachOf(r, 2, func(r Reply) Member { return Member{Name: string(r[0]), Score: r[1:].Float()} })

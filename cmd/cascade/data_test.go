@@ -92,10 +92,11 @@ func TestDataCommands(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer client.Close()
-	if _, err := client.Batch(t.Context(), cascade.CommandOp(strings.Fields("HSET {c}h a 1 b \x00")), cascade.CommandOp(strings.Fields("ZADD {c}z 1.5 m"))); err != nil {
+	if _, err := client.Batch(t.Context(), cascade.CommandOp(strings.Fields("HSET {c}h a 1 b \x00")), cascade.CommandOp(strings.Fields("ZADD {c}z 1.5 m")),
+		cascade.CommandOp(strings.Fields("LPUSH {c}l b a"))); err != nil {
 		t.Fatal(err)
 	}
-	if got := run("get {c}z", 0) + run("scan {c}", 0); got != "m\t1.5\n{c}h\thash\ta\t1\n{c}h\thash\tb\t\"\\x00\"\n{c}z\tzset\tm\t1.5\n" {
+	if got := run("get {c}z", 0) + run("scan {c}", 0); got != "m\t1.5\n{c}h\thash\ta\t1\n{c}h\thash\tb\t\"\\x00\"\n{c}l\tlist\t-2\ta\n{c}l\tlist\t-1\tb\n{c}z\tzset\tm\t1.5\n" {
 		t.Errorf("collections print as %q", got)
 	}
 	run("del --tag u", 0)

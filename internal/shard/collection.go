@@ -12,6 +12,7 @@ const (
 	TypeHash
 	TypeSet
 	TypeSortedSet
+	TypeList // It needs Level5.
 
 	// Large is added to the type of a collection whose elements are rows of their own.
 	Large Type = 1 << 7
@@ -21,14 +22,14 @@ const (
 func (t Type) IsLarge() bool { return t&Large != 0 }
 
 // IsCollection reports that t is a type that this release knows, other than TypeString.
-func (t Type) IsCollection() bool { return t&^Large != TypeString && t&^Large <= TypeSortedSet }
+func (t Type) IsCollection() bool { return t&^Large != TypeString && t&^Large <= TypeList }
 
 // String returns the word that Redis has for the type.
 func (t Type) String() string {
 	if !t.IsCollection() {
 		return "string"
 	}
-	return [...]string{TypeHash: "hash", TypeSet: "set", TypeSortedSet: "zset"}[t&^Large]
+	return [...]string{TypeHash: "hash", TypeSet: "set", TypeSortedSet: "zset", TypeList: "list"}[t&^Large]
 }
 
 // Walk selects the elements of a collection whose names start with Prefix, in one direction.

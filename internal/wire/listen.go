@@ -7,8 +7,15 @@ import "github.com/cascade-kv/cascade/internal/shard"
 // With no Listener, it only returns a Position that meets After and MaxAge.
 const Listen Verb = 33
 
+// ListenKeys is Listen for keys in place of channels. Each key that has changed gets one message, at the last position in the
+// answer that changed it, with a command.KeyNews as its payload. It needs shard.Level5.
+const ListenKeys Verb = 35
+
+// Listens reports that a request with this verb has an Interest.
+func (v Verb) Listens() bool { return v == Listen || v == ListenKeys }
+
 // IsFeed reports that the verb reads the log from After on, and waits for news.
-func (v Verb) IsFeed() bool { return v == Follow || v == Listen || v == Trace }
+func (v Verb) IsFeed() bool { return v == Follow || v.Listens() || v == Trace }
 
 // MaxClientFeeds is how many feeds may wait on one connection to a node or a gateway.
 const MaxClientFeeds = 24 << 10

@@ -160,7 +160,7 @@ func (r *Request) walk(c *codec) {
 		c.write(&r.Write)
 	case List:
 		c.listing(detail(c, &r.Listing))
-	case Listen:
+	case Listen, ListenKeys:
 		c.interest(detail(c, &r.Interest))
 	case Measure, HandOver:
 		number(c, &r.Since)

@@ -164,7 +164,7 @@ func (r *Response) walk(c *codec) {
 			number(c, &r.Parts[i].Position)
 			c.bytes((*[]byte)(&r.Parts[i].Outcome))
 		}
-	case Follow, Listen, Trace:
+	case Follow, Listen, ListenKeys, Trace:
 		c.entries(&r.Entries)
 	case List:
 		c.listed(r)

@@ -21,7 +21,7 @@ func TestItemsAreTheSameOnlyIfTheirLinesAre(t *testing.T) {
 		`"type":"set","members":[{"name":"a"}]`, `"type":"set","members":[{"name":"b"}]`,
 		`"type":"set","members":[{"name":"a"},{"name":"b"}]`, `"type":"set","members":[{"name":"b"},{"name":"a"}]`,
 		`"type":"hash","members":[{"name":"a","value":""}]`, `"type":"hash","members":[{"name":"a","value":"1"}]`,
-		`"type":"zset","members":[{"name":"a","score":0}]`, `"type":"zset","members":[{"name":"a","score":"inf"}]`,
+		`"type":"list","members":[{"place":-1,"value":"a"}]`, `"type":"zset","members":[{"name":"a","score":0}]`, `"type":"zset","members":[{"name":"a","score":"inf"}]`,
 	} {
 		it, err := parseLine([]byte(`{"key":"k",` + fields + `}`))
 		if err != nil {

@@ -24,7 +24,8 @@ type shop struct {
 	random *rand.Rand
 }
 
-const shopKeys = 36
+// The keys from firstShopList on hold lists.
+const firstShopList, shopKeys = 36, 48
 
 func newShop(t *testing.T, cluster *devcluster.Cluster) shop {
 	client := redis.NewClient(&redis.Options{Addr: cluster.Nodes[0].RESP, ReadTimeout: time.Minute})
@@ -34,7 +35,7 @@ func newShop(t *testing.T, cluster *devcluster.Cluster) shop {
 
 func shopKey(n int) string { return fmt.Sprintf("{u%d}:\xff%d", n%5, n) }
 
-// do repeats a command that a busy cluster has refused. Each is safe to repeat.
+// do repeats a command that a busy cluster has refused. The test reads back whatever comes of that.
 func (s shop) do(args ...any) (reply any) {
 	s.t.Helper()
 	await(s.t, func() (err error) {
@@ -60,6 +61,8 @@ func (s shop) change(times int) {
 			s.do("PEXPIREAT", key, 1<<42+roll)
 		case roll < 25:
 			s.do("PERSIST", key)
+		case n >= firstShopList:
+			s.changeList(key, roll)
 		case roll < 45:
 			s.withMembers([]any{[...]string{"HDEL", "SREM", "ZREM"}[n%3], key}, func(name string) []any { return []any{name} })
 		default:
@@ -68,6 +71,20 @@ func (s shop) change(times int) {
 				return [...][]any{{name, number}, {name}, {number, name}}[n%3]
 			})
 		}
+	}
+}
+
+func (s shop) changeList(key string, roll int) {
+	value := func(name string) []any { return []any{name} }
+	switch {
+	case roll < 35:
+		s.do("LREM", key, 0, s.random.IntN(8))
+	case roll < 45:
+		s.do("LINSERT", key, "BEFORE", s.random.IntN(8), "")
+	case roll < 55:
+		s.do("LTRIM", key, 1, -3)
+	default:
+		s.withMembers([]any{[...]string{"LPUSH", "RPUSH"}[roll%2], key}, value)
 	}
 }
 
@@ -91,6 +108,8 @@ func (s shop) contents() table {
 			value = s.do("GET", key)
 		case "hash":
 			value = s.do("HGETALL", key)
+		case "list":
+			value = s.do("LRANGE", key, 0, -1)
 		case "zset":
 			value = s.do("ZRANGE", key, 0, -1, "WITHSCORES")
 		case "set":
@@ -120,6 +139,11 @@ func TestCollectionsAreCarriedWhole(t *testing.T) {
 	for range 20 {
 		from.withMembers([]any{"ZADD", shopKey(2)}, func(name string) []any { return []any{len(name), name} })
 	}
+	queue := shopKey(firstShopList) // It has several lines, and the archive has changes at both ends and in the middle.
+	from.do("DEL", queue)
+	for range 20 {
+		from.changeList(queue, 99)
+	}
 	first := from.contents()
 	_, err := c.Backup(t.Context(), backedUp, false)
 	must(t, err)
@@ -129,6 +153,9 @@ func TestCollectionsAreCarriedWhole(t *testing.T) {
 	}
 	_, stop := follow(t, c, archive, FollowOptions{})
 	from.change(150)
+	for roll := 25; roll < 65; roll += 5 {
+		from.changeList(queue, roll)
+	}
 	from.do("HSET", "ordered", "b", 1, "c", 2, "a", 3)
 	from.do("PUBLISH", shopKey(0), "a message, which is no value")
 	second, moment := from.contents(), quietMoment()

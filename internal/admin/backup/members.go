@@ -15,7 +15,7 @@ import (
 )
 
 // typeNames are those of Redis's TYPE.
-var typeNames = []string{shard.TypeHash: "hash", shard.TypeSet: "set", shard.TypeSortedSet: "zset"}
+var typeNames = []string{shard.TypeHash: "hash", shard.TypeSet: "set", shard.TypeSortedSet: "zset", shard.TypeList: "list"}
 
 // appendMembers adds the fields of a line that holds a collection.
 func appendMembers(dst []byte, it item) []byte {
@@ -27,8 +27,13 @@ func appendMembers(dst []byte, it item) []byte {
 		if i > 0 {
 			dst = append(dst, ',')
 		}
-		switch dst = appendField(append(dst, '{'), "name", m.Name); it.Type {
-		case shard.TypeHash:
+		if it.Type == shard.TypeList {
+			dst = append(append(dst, `{"place":`...), m.Name...)
+		} else {
+			dst = appendField(append(dst, '{'), "name", m.Name)
+		}
+		switch it.Type {
+		case shard.TypeHash, shard.TypeList:
 			dst = appendField(append(dst, ','), "value", m.Value)
 		case shard.TypeSortedSet:
 			dst = score(m.Score).appendTo(append(dst, `,"score":`...))
@@ -45,6 +50,7 @@ type memberRecord struct {
 	Value       *string `json:"value"`
 	ValueBase64 *string `json:"value_base64"`
 	Score       *score  `json:"score"`
+	Place       *int64  `json:"place"`
 }
 
 // score is a number, or an infinity, which JSON has only as a string.
@@ -76,7 +82,7 @@ func (r *record) parseMembers(it *item) error {
 	kind := slices.Index(typeNames, r.Type)
 	switch {
 	case kind <= int(shard.TypeString):
-		return errors.New(`a collection needs a "type" of "hash", "set" or "zset", and a string has none`)
+		return errors.New(`a collection needs a "type" of "hash", "list", "set" or "zset", and a string has none`)
 	case len(r.Members) == 0 || r.Value != nil || r.ValueBase64 != nil:
 		return errors.New(`a collection needs "members" that are not empty, and has no "value"`)
 	}
@@ -85,7 +91,7 @@ func (r *record) parseMembers(it *item) error {
 	for i, given := range r.Members {
 		m, err := given.parse(it.Type)
 		if err == nil && names[string(m.Name)] {
-			err = fmt.Errorf("the name %.100q is given twice", m.Name)
+			err = fmt.Errorf("the name or place %.100q is given twice", m.Name)
 		}
 		if err != nil {
 			return fmt.Errorf("member %d: %w", i+1, err)
@@ -96,6 +102,9 @@ func (r *record) parseMembers(it *item) error {
 }
 
 func (r memberRecord) parse(kind shard.Type) (m command.Member, err error) {
+	if kind == shard.TypeList || r.Place != nil {
+		return r.parseInList(kind)
+	}
 	switch m.Name, err = parseField("name", r.Name, r.NameBase64, shard.MaxKeyBytes); {
 	case err != nil:
 	case (r.Score != nil) != (kind == shard.TypeSortedSet):
@@ -103,9 +112,23 @@ func (r memberRecord) parse(kind shard.Type) (m command.Member, err error) {
 	case kind == shard.TypeHash:
 		m.Value, err = parseField("value", r.Value, r.ValueBase64, shard.MaxValueBytes)
 	case r.Value != nil || r.ValueBase64 != nil:
-		err = errors.New(`only a member of a "hash" has a "value"`)
+		err = errors.New(`only a member of a "hash" or a "list" has a "value"`)
 	case r.Score != nil:
 		m.Score = float64(*r.Score)
 	}
 	return m, err
+}
+
+func (r memberRecord) parseInList(kind shard.Type) (command.Member, error) {
+	named := r.Name != nil || r.NameBase64 != nil
+	switch {
+	case kind != shard.TypeList:
+		return command.Member{}, errors.New(`only a member of a "list" has a "place"`)
+	case r.Place == nil || named || r.Score != nil:
+		return command.Member{}, errors.New(`a member of a "list" has a "place" and a "value", and nothing else`)
+	case *r.Place < -command.MaxListPlace || *r.Place > command.MaxListPlace:
+		return command.Member{}, fmt.Errorf(`a "place" is a whole number within %d of zero`, command.MaxListPlace)
+	}
+	value, err := parseField("value", r.Value, r.ValueBase64, shard.MaxValueBytes)
+	return command.ListMember(*r.Place, value), err
 }

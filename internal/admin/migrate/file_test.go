@@ -98,8 +98,8 @@ func TestImportOfAFile(t *testing.T) {
 	}
 
 	must(t, cluster.redis.HSet(ctx, "hash:plain", "earlier", "1").Err())
-	cluster.startImport(t, "--from", sample).expect(1, "5 keys were left out", "imported and checked 15 keys",
-		`"list": it is a list`, `"stream": it is a stream`, `"elsewhere": it is in database 3`, `"fields:plain": it is a hash whose fields expire`)
+	cluster.startImport(t, "--from", sample).expect(1, "4 keys were left out", "imported and checked 16 keys",
+		`"stream": it is a stream`, `"elsewhere": it is in database 3`, `"fields:plain": it is a hash whose fields expire`)
 	if got := cluster.redis.HLen(ctx, "hash:plain").Val(); got != 2 {
 		t.Errorf("a hash that was replaced has %d fields", got)
 	}

@@ -86,7 +86,8 @@ func (s source) repeat(t testing.TB, n int, call string) {
 // In these, K is a key and N a number.
 var templates = strings.Split(`SET K N,SET K N EX 90N,SET K N KEEPTTL,SET K N NX,SET K N PX 1,SETEX K 90N N,MSET K N K N,GETSET K N,GETDEL K,DEL K K,INCR K,DECRBY K N,`+
 	`INCRBYFLOAT K 0.N,APPEND K N,SETRANGE K N x,EXPIRE K 90N,PEXPIRE K 2,PERSIST K,RENAME K K,COPY K K,HSET K N N N N,HDEL K N,HINCRBY K N N,HINCRBYFLOAT K N 0.N,`+
-	`SADD K N N N,SREM K N,SPOP K,SMOVE K K N,SUNIONSTORE K K K,ZADD K N.N N N N,ZADD K GT N N,ZINCRBY K 0.N N,ZPOPMIN K,ZREMRANGEBYRANK K 0 -4,ZUNIONSTORE K 2 K K,GEOADD K N N N,PUBLISH K N`, ",")
+	`SADD K N N N,SREM K N,SPOP K,SMOVE K K N,SUNIONSTORE K K K,ZADD K N.N N N N,ZADD K GT N N,ZINCRBY K 0.N N,ZPOPMIN K,ZREMRANGEBYRANK K 0 -4,ZUNIONSTORE K 2 K K,GEOADD K N N N,PUBLISH K N,`+
+	`LPUSH K N N,RPUSH K N N N,LPOP K,RPOP K 2,LMOVE K K LEFT RIGHT,RPOPLPUSH K K,LREM K 0 N,LSET K 1 N,LINSERT K AFTER N N,LTRIM K 1 -1,LMPOP 2 K K LEFT COUNT 2`, ",")
 
 // churn writes at random until stop is called.
 func churn(t testing.TB, client redis.UniversalClient) (stop func()) {
@@ -133,6 +134,8 @@ func contents(t *testing.T, servers ...*redis.Client) map[string]content {
 				held.value += fmt.Sprint(c.HGetAll(ctx, key).Val())
 			case "set":
 				held.value += fmt.Sprint(c.SMembersMap(ctx, key).Val())
+			case "list":
+				held.value += fmt.Sprint(c.LRange(ctx, key, 0, -1).Val())
 			case "zset":
 				held.value += fmt.Sprint(c.ZRangeWithScores(ctx, key, 0, -1).Val())
 			}
@@ -197,6 +200,7 @@ func TestFollowingAServerWithTLSAndAPassword(t *testing.T) {
 	from := startSource(t, "--tls-port", tlsPort, "--tls-cert-file", identity, "--tls-key-file", identity, "--tls-ca-cert-file", identity)
 	run(ctx, from, "ACL SETUSER mover on >secret ~* +psync +replconf +role +info +select +command +type +dump +pttl +time +multi +exec")
 	from.repeat(t, 20_000, `"ZADD", "large", i / 7, i`)
+	from.repeat(t, 20_000, `"LPUSH", "queue", i`)
 	from.repeat(t, 3, `"HSET", "wide", i, string.rep("x", 2^20)`)
 	stop := churn(t, from)
 	mover := cluster.startImport(t, "--follow", isPrimary, "--from", "rediss://mover:secret@127.0.0.1:"+tlsPort, "--from-ca", identity, "--from-cert", identity, "--from-key", identity)
@@ -213,6 +217,7 @@ func TestFollowingAServerWithTLSAndAPassword(t *testing.T) {
 	run(ctx, from, "HSET revived b 2", "PERSIST revived", "INCR counted", "EXPIRE counted 900")
 	eventually(t, "they have expired", func() bool { return cluster.redis.Exists(ctx, "revived", "counted").Val() == 0 })
 	must(t, mover.Process.Signal(syscall.SIGCONT))
+	run(ctx, from, "RPOPLPUSH queue active", "LMOVE queue active LEFT LEFT", "RPOPLPUSH queue queue", "BRPOP queue 1")
 	mover.awaitReports(2)
 
 	stop()
@@ -234,8 +239,8 @@ func TestFollowingNamesWhatItLeavesOut(t *testing.T) {
 	run(ctx, from, "SETRANGE grows 2000000 x", "SADD set "+long, "SET "+long+" 1", "RPUSH list a", "MOVE leaves 2", "SELECT 1", "SET elsewhere 1", "SET comes 1", "MOVE comes 0", "SELECT 0")
 	run(ctx, from, "INCR counter", "HSET profile a 1") // They must not build on what Cascade held before.
 	must(t, mover.Process.Signal(os.Interrupt))
-	mover.expect(1, "keys were left out", `"huge": its value has 2000001 bytes`, `"grows": its value`, `"set": a member's name`, `x": its name`, `"list": it is a list`, `"leaves": it is in database 2`, `"elsewhere": it is in database 1`)
-	wantSame(t, contents(t, cluster.redis), map[string]content{"comes": {value: "string1"}, "counter": {value: "string1"}, "profile": {value: "hashmap[a:1]"}})
+	mover.expect(1, "keys were left out", `"huge": its value has 2000001 bytes`, `"grows": its value`, `"set": a member's name`, `x": its name`, `"leaves": it is in database 2`, `"elsewhere": it is in database 1`)
+	wantSame(t, contents(t, cluster.redis), map[string]content{"comes": {value: "string1"}, "list": {value: "list[a]"}, "counter": {value: "string1"}, "profile": {value: "hashmap[a:1]"}})
 
 	mover = cluster.startImport(t, "--follow", isPrimary, "--from", from.url+"/2")
 	mover.awaitReports(1)

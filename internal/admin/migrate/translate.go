@@ -1,6 +1,8 @@
 package migrate
 
 import (
+	"bytes"
+	"math"
 	"slices"
 
 	"github.com/cascade-kv/cascade/internal/protocol/command"
@@ -27,12 +29,30 @@ func translate(name string, words [][]byte, level shard.Level) []shard.Op {
 		return nil
 	case call.HasPlan():
 		return translatePlan(call)
+	case (name == "lmove" || name == "rpoplpush") && call.Level <= level:
+		return translateMove(call)
 	case call.Command.Keys != command.OneKey, call.Has(command.Timed):
 		return nil // What else it depends on may differ here.
 	case call.Level > level, len(words) > shard.MaxBatchKeys:
 		return nil
 	}
 	return amend(call.Op(shard.RESP2))
+}
+
+// translateMove pops from the first list, which is often a long queue, and has only the second copied again.
+// The stream does not say what was moved, and the two may lie in different shards.
+func translateMove(call command.Call) []shard.Op {
+	source, target := call.Keys[0], call.Keys[1]
+	if bytes.Equal(source, target) {
+		return amend(call.Op(shard.RESP2))
+	}
+	name := "rpop"
+	if len(call.Arguments) > 0 && command.Is(call.Arguments[0], "left") {
+		name = "lpop"
+	}
+	pop := command.Call{Command: command.Named([]byte(name)), Keys: [][]byte{source}}
+	failingCheck := shard.Op{Kind: shard.OpCheck, Key: target, If: shard.IfVersion, Version: math.MaxInt64, Optional: true}
+	return append(amend(pop.Op(shard.RESP2)), failingCheck)
 }
 
 // translatePlan drops all conditions, since the source sends only commands that took effect.

@@ -181,6 +181,8 @@ func (l *loader) store(ctx context.Context, key *rdb.Key) (err error) {
 		unfit = otherDatabase(key.Database)
 	case key.Foreign != "":
 		unfit = "it is " + key.Foreign
+	case key.Type == shard.TypeList && l.Level < shard.Level5:
+		unfit = fmt.Sprintf("it is a list, which needs feature level %d", shard.Level5)
 	default:
 		unfit = cmp.Or(misnamed(key.Name), tooLarge("its value", key.Value, shard.MaxValueBytes))
 	}
@@ -203,7 +205,7 @@ func (l *loader) storeMembers(ctx context.Context, key *rdb.Key) (unfit string, 
 	var members []command.Member
 	size := 0
 	for m := range key.Members {
-		if unfit = cmp.Or(tooLarge("a member's name", m.Name, shard.MaxKeyBytes), tooLarge("a field's value", m.Value, shard.MaxValueBytes)); unfit != "" {
+		if unfit = cmp.Or(tooLarge("a member's name", m.Name, shard.MaxKeyBytes), tooLarge("a member's value", m.Value, shard.MaxValueBytes)); unfit != "" {
 			return unfit, l.write(ctx, deletion(key.Name))
 		}
 		own := len(key.Name) + len(m.Name) + len(m.Value) // The log repeats the key for each.

@@ -5,12 +5,6 @@ const expiringHash, expiringSet = "a hash whose fields expire", "a set whose mem
 // skipForeign passes a value that Cascade cannot hold, and says what it is. It returns nothing for an unknown encoding.
 func (r *reader) skipForeign(e encoding) string {
 	switch redis := r.version < firstOfValkey; {
-	case e == plainList, e == quickList:
-		r.repeat(func() { r.skipStrings(1) })
-	case e == quickList2:
-		r.repeat(func() { r.skipLengths(1); r.skipStrings(1) })
-	case e == ziplistList:
-		r.skipStrings(1)
 	case e == zipmapHash:
 		r.skipStrings(1)
 		return "a hash of Redis 2.4 or older"
@@ -44,7 +38,6 @@ func (r *reader) skipForeign(e encoding) string {
 	default:
 		return ""
 	}
-	return "a list"
 }
 
 const timeBytes, streamIDBytes = 8, 16

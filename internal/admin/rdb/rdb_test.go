@@ -48,7 +48,7 @@ func TestSnapshotsOfRealServers(t *testing.T) {
 			"string:expiring": "v in 0 until 4102444800123", "elsewhere": "v in 3 until 0", "hash:plain": "hash a=1 b=LONG",
 			"hash:packed": "hash a=5 b=127 c=-4000 d=30000 e=-8000000 f=2000000000 g=-9000000000000 h= i=LONG j=HUGE k=end in 0 until 4102444800456",
 			"set:16":      "set -2= 1=", "set:64": "set -9000000000000= 1=", "set:packed": "set 1= a=", "set:plain": "set a= LONG=",
-			"zset:packed": "zset 4=/3 a=/1.5 b=/-Inf d=/1e+300", "zset:plain": "zset a=/0.1 LONG=/+Inf", "list": "a list", "stream": "a stream",
+			"zset:packed": "zset 4=/3 a=/1.5 b=/-Inf d=/1e+300", "zset:plain": "zset a=/0.1 LONG=/+Inf", "list": "list 0=a 1=LONG", "stream": "a stream",
 		}
 		if server != "redis-6.2" {
 			want["fields:packed"], want["fields:plain"] = expiringHash, expiringHash

@@ -65,6 +65,7 @@ var layouts = map[encoding]layout{
 	plainSet: {shard.TypeSet, nil}, integerSet: {shard.TypeSet, intset}, listpackSet: {shard.TypeSet, listpack},
 	plainSortedSet: {shard.TypeSortedSet, nil}, sortedSetOfTexts: {shard.TypeSortedSet, nil},
 	ziplistSortedSet: {shard.TypeSortedSet, ziplist}, listpackSortedSet: {shard.TypeSortedSet, listpack},
+	plainList: {holds: shard.TypeList}, ziplistList: {holds: shard.TypeList}, quickList: {holds: shard.TypeList}, quickList2: {holds: shard.TypeList},
 }
 
 // visit reads all of a key's value, whether or not the visitor wants it.
@@ -151,6 +152,10 @@ func (r *reader) hashOfTemplate(e encoding, key *Key) {
 
 func (r *reader) members(e encoding, take func(command.Member)) {
 	layout := layouts[e]
+	if layout.holds == shard.TypeList {
+		r.listMembers(e, take)
+		return
+	}
 	if layout.packed != nil {
 		r.packedMembers(layout, take)
 		return
@@ -167,6 +172,36 @@ func (r *reader) members(e encoding, take func(command.Member)) {
 		}
 		take(m)
 	})
+}
+
+func (r *reader) listMembers(e encoding, take func(command.Member)) {
+	const plainNode, packedNode = 1, 2
+	var place int64
+	takeAll := func(values ...[]byte) {
+		for _, value := range values {
+			take(command.ListMember(place, value))
+			place++
+		}
+	}
+	switch e {
+	case plainList:
+		r.repeat(func() { takeAll(r.string()) })
+	case ziplistList:
+		takeAll(r.unpack(ziplist)...)
+	case quickList:
+		r.repeat(func() { takeAll(r.unpack(ziplist)...) })
+	default:
+		r.repeat(func() {
+			switch r.length() {
+			case plainNode:
+				takeAll(r.string())
+			case packedNode:
+				takeAll(r.unpack(listpack)...)
+			default:
+				r.fail(ErrDamaged)
+			}
+		})
+	}
 }
 
 func (r *reader) packedMembers(l layout, take func(command.Member)) {

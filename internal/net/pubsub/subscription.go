@@ -86,7 +86,7 @@ func (s *Subscription) Subscribe(ctx context.Context, channels []shard.Channel) 
 func (h *Hub) heads(ctx context.Context, channels []shard.Channel) (map[shard.ID]*shard.Position, *route.Error) {
 	heads := map[shard.ID]*shard.Position{}
 	for _, c := range channels {
-		if len(c.Name) > shard.MaxKeyBytes {
+		if len(shard.NameOf([]byte(c.Name))) > shard.MaxKeyBytes {
 			return nil, &route.Error{Refusal: *wire.Refuse(wire.TooLarge, "a channel has %d bytes; the limit is %d", len(c.Name), shard.MaxKeyBytes)}
 		}
 		if id := h.shardOf(c); heads[id] == nil {

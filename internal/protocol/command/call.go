@@ -2,6 +2,7 @@ package command
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -50,6 +51,12 @@ func (c *Command) Split(words [][]byte) (Call, *wire.Refusal) {
 		return Call{c, [][]byte{{}}, words}, nil
 	case c.Keys == noKeys:
 		return Call{c, nil, words}, nil
+	case c.Keys == KeysAndTimeout:
+		return Call{c, words[:len(words)-1], words[len(words)-1:]}, nil
+	case c.Keys == TimeoutAndCountedKeys:
+		call, bad := c.splitCounted(nil, words[1], words[2:])
+		call.Arguments = slices.Concat(words[:1], call.Arguments)
+		return call, bad
 	case c.Keys == CountedKeys:
 		return c.splitCounted(nil, words[0], words[1:])
 	default:
@@ -67,7 +74,7 @@ func (c *Command) splitPairs(words [][]byte) Call {
 
 func (c *Command) splitCounted(destination [][]byte, number []byte, rest [][]byte) (Call, *wire.Refusal) {
 	switch n, ok := ParseInteger(number); {
-	case (!ok || n < 1) && (c.Name == "sintercard" || c.Name == "zmpop"):
+	case (!ok || n < 1) && (c.Name == "sintercard" || strings.HasSuffix(c.Name, "mpop")):
 		return Call{}, invalid("numkeys should be greater than 0")
 	case !ok:
 		return Call{}, ErrNotInteger
@@ -111,6 +118,10 @@ func (c *Command) fits(keys, arguments int) bool {
 		return arguments == 0 && c.takes(words)
 	case KeyPairs:
 		return keys == arguments
+	case KeysAndTimeout:
+		return arguments == 1
+	case TimeoutAndCountedKeys:
+		return arguments >= 1 && c.takes(words+1)
 	case UsageKey:
 		return keys == 1
 	case WholeDatabase:

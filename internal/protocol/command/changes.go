@@ -9,7 +9,7 @@ import (
 
 // This file shows stored and logged collections as members, for feeds and backups.
 
-// Member is a field of a hash with its Value, a member of a sorted set with its Score, or a member of a set.
+// Member is a field of a hash with its Value, a member of a sorted set with its Score, a member of a set, or a ListMember.
 type Member struct {
 	Name, Value []byte
 	Score       float64
@@ -35,7 +35,15 @@ func Size(head shard.Row) int {
 // Members yields those that lie in a head: all of a small collection, and none of a large one.
 func Members(head shard.Row) iter.Seq[Member] {
 	return func(yield func(Member) bool) {
-		if _, items := cutCount(head.Value); !head.Type.IsLarge() {
+		if head.Type == shard.TypeList {
+			var l list
+			l.parse(head)
+			for i, value := range l.values {
+				if !yield(ListMember(int64(l.first)+int64(i), value)) {
+					return
+				}
+			}
+		} else if _, items := cutCount(head.Value); !head.Type.IsLarge() {
 			eachItem(items, func(it item) bool { return yield(it.member(head.Type)) })
 		}
 	}
@@ -43,6 +51,9 @@ func Members(head shard.Row) iter.Seq[Member] {
 
 // MemberOf returns the member that an element holds. It reports false for one that only orders a sorted set.
 func MemberOf(name, value []byte) (_ Member, ok bool) {
+	if isListElement(name) {
+		return ListMember(int64(placeIn(name)), value), true
+	}
 	for kind, prefix := range memberPrefixes {
 		if prefix != nil && len(name) > hashBytes && name[0] == prefix[0] {
 			return itemOf(name, value).member(shard.Type(kind)), true
@@ -56,7 +67,7 @@ func AddOp(key []byte, t shard.Type, members []Member) shard.Op {
 	call := Call{Keys: [][]byte{key}}
 	for _, m := range members {
 		switch t &^ shard.Large {
-		case shard.TypeHash:
+		case shard.TypeHash, shard.TypeList:
 			call.Arguments = append(call.Arguments, m.Name, m.Value)
 		case shard.TypeSortedSet:
 			call.Arguments = append(call.Arguments, AppendScore(nil, m.Score), m.Name)
@@ -64,7 +75,7 @@ func AddOp(key []byte, t shard.Type, members []Member) shard.Op {
 			call.Arguments = append(call.Arguments, m.Name)
 		}
 	}
-	call.Command = byName[[...]string{shard.TypeHash: "hset", shard.TypeSet: "sadd", shard.TypeSortedSet: "zadd"}[t&^shard.Large]]
+	call.Command = byName[[...]string{shard.TypeHash: "hset", shard.TypeSet: "sadd", shard.TypeSortedSet: "zadd", shard.TypeList: "cs.lput"}[t&^shard.Large]]
 	return call.Op(shard.RESP2)
 }
 
@@ -111,6 +122,8 @@ func (c *Change) gather(effect shard.Effect) {
 	case effect.Kind == shard.ClearElements:
 		*c = Change{Whole: true}
 	case len(name) <= hashBytes || name[0] == placeMark:
+	case effect.Kind == shard.DeleteElement && isListElement(name):
+		c.Removed = append(c.Removed, ListMember(int64(placeIn(name)), nil).Name)
 	case effect.Kind == shard.DeleteElement:
 		c.Removed = append(c.Removed, itemOf(name, nil).name)
 	default:

@@ -41,6 +41,24 @@ var forms = map[string]string{
 	"zcount zremrangebyscore":                              "KEY SCORE SCORE",
 	"zrangebyscore zrevrangebyscore":                       "KEY SCORE SCORE withscores limit COUNT COUNT",
 	"zlexcount zremrangebylex zrangebylex zrevrangebylex": "KEY END END",
+	"bzpopmin bzpopmax blpop brpop":                       "[ KEY ] 0",
+	"bzmpop":                                              "0 REPEATS [ KEY ] max count COUNT",
+
+	"llen":                      "KEY",
+	"lpush rpush lpushx rpushx": "KEY [ VALUE ]",
+	"lpop rpop lindex":          "KEY COUNT",
+	"lrange ltrim":              "KEY COUNT COUNT",
+	"lset lrem":                 "KEY COUNT VALUE",
+	"linsert":                   "KEY before NAME VALUE",
+	"lpos":                      "KEY VALUE rank COUNT count COUNT",
+	"lmove":                     "KEY TARGET left right",
+	"blmove":                    "KEY TARGET left right 0",
+	"rpoplpush":                 "KEY TARGET",
+	"brpoplpush":                "KEY TARGET 0",
+	"lmpop":                     "REPEATS [ KEY ] left count COUNT",
+	"blmpop":                    "0 REPEATS [ KEY ] left count COUNT",
+	"cs.lput":                   "KEY [ COUNT VALUE ]",
+	"cs.lscan":                  "KEY 0 count COUNT",
 
 	"get strlen getdel incr decr type ttl pttl expiretime pexpiretime persist": "STRING",
 	"rename renamenx copy":            "STRING TARGET",
@@ -61,7 +79,7 @@ var forms = map[string]string{
 
 func padded(word string) string { return word + strings.Repeat("x", shard.MaxKeyBytes-1-len(word)) }
 
-// edges has the words at and around the limits. A key gets its command's first letter before it, and # stands for the repetition.
+// edges has the words at and around the limits. A key gets a letter for its type before it, and # stands for the repetition.
 var edges = map[string][]string{
 	"KEY":     {"none", "tiny", "many", "wide", padded("key")},
 	"STRING":  {"none#", "number", "longest", "hmany"},
@@ -84,6 +102,14 @@ func formOf(name string) (string, bool) {
 	return "", false
 }
 
+// initialOf returns the first letter of the keys that suit a command.
+func initialOf(name string) string {
+	if name = strings.TrimPrefix(name, "b"); strings.Contains("hsz", name[:1]) {
+		return name[:1]
+	}
+	return "l"
+}
+
 // drawWords returns a command of at most the largest size.
 func drawWords(random *rand.Rand, name, form string) (words [][]byte, size int) {
 	drawn := strings.Fields(form)
@@ -92,7 +118,7 @@ func drawWords(random *rand.Rand, name, form string) (words [][]byte, size int) 
 			drawn[i] = all[random.IntN(len(all))]
 		}
 		if word == "KEY" {
-			drawn[i] = name[:1] + drawn[i]
+			drawn[i] = initialOf(name) + drawn[i]
 		}
 	}
 	repeats, longest := []int{1, 2, 999, 3990}[random.IntN(4)], slices.MaxFunc(drawn, func(a, b string) int { return len(a) - len(b) })
@@ -160,12 +186,14 @@ func collectionsAtTheEdges() *counted {
 	c.Lookup = func(key []byte) shard.Row { return rows[string(key)] }
 	rows["number"] = shard.Row{Version: 1, Value: []byte("7"), ExpiresAt: now + 1}
 	rows["longest"] = shard.Row{Version: 1, Value: make([]byte, shard.MaxValueBytes)}
-	for letter, kind := range map[string]shard.Type{"h": shard.TypeHash, "s": shard.TypeSet, "z": shard.TypeSortedSet} {
+	for letter, kind := range map[string]shard.Type{"h": shard.TypeHash, "s": shard.TypeSet, "z": shard.TypeSortedSet, "l": shard.TypeList} {
 		for key, size := range map[string]int{"tiny": 2, "many": 10_000, "wide": 5000, padded("key"): 5000} {
 			members := make([]Member, size)
 			for i := range members {
 				members[i] = Member{Name: fmt.Append(nil, i), Value: []byte("1"), Score: float64(i) / 3}
-				if key == "wide" {
+				if key == "wide" && kind == shard.TypeList { // It has gaps too.
+					members[i] = ListMember(int64(2*i), []byte(padded(fmt.Sprint(i))))
+				} else if key == "wide" {
 					members[i].Name = []byte(padded(fmt.Sprint(i)))
 				}
 			}

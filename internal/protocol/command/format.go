@@ -44,6 +44,9 @@ func elementPrefixes(t shard.Type) [][]byte {
 	if t == shard.TypeSortedSet {
 		return [][]byte{memberPrefixes[t], placePrefix}
 	}
+	if t == shard.TypeList {
+		return [][]byte{listPrefix}
+	}
 	return [][]byte{memberPrefixes[t]}
 }
 

@@ -64,6 +64,15 @@ func (o *reply) names(items *picks) {
 	}
 }
 
+// firstName writes that of the first member, or "no string".
+func (o *reply) firstName(items *picks) {
+	if items.len() == 0 {
+		o.Null('$')
+	} else {
+		o.bulk(items.at(0).name)
+	}
+}
+
 // members writes names, and if asked their values. RESP3 then has an array for each pair.
 func (o *reply) members(kind shard.Type, items *picks, withValues bool) {
 	if withValues {

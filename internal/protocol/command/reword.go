@@ -9,6 +9,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
+// arrayPops reply with an array, or with "no array".
+var arrayPops = []string{"lmpop", "blmpop", "blpop", "brpop", "zmpop", "bzmpop", "bzpopmin", "bzpopmax"}
+
 // Reword returns a writing command's reply, given the one that it has had in the other dialect.
 func Reword(command shard.Command, first []byte) []byte {
 	if len(first) == 0 || first[0] == '-' || first[0] == ':' || IsScript(command) {
@@ -20,9 +23,14 @@ func Reword(command shard.Command, first []byte) []byte {
 	switch {
 	case name == "zpopmin" || name == "zpopmax":
 		o.scoredTexts(texts, counted && dialect == shard.RESP3)
-	case name == "zmpop" && len(texts) == 0:
+	case IsNull(first) && (slices.Contains(arrayPops, name) || counted && (name == "lpop" || name == "rpop")):
 		o.Null('*')
-	case name == "zmpop":
+	case name == "bzpopmin" || name == "bzpopmax":
+		o.Array(3)
+		o.bulk(texts[0])
+		o.bulk(texts[1])
+		o.scoreText(texts[2])
+	case name == "zmpop" || name == "bzmpop":
 		o.Array(2)
 		o.bulk(texts[0])
 		o.scoredTexts(texts[1:], true)
@@ -30,7 +38,7 @@ func Reword(command shard.Command, first []byte) []byte {
 		o.Buf = append([]byte{'~'}, first[1:]...)
 	case name == "spop" && counted:
 		o.Buf = append([]byte{'*'}, first[1:]...)
-	case len(texts) == 0 || texts[0] == nil:
+	case IsNull(first):
 		o.Null('$')
 	case name == "zadd" || name == "zincrby":
 		o.scoreText(texts[0])

@@ -49,6 +49,7 @@ type Runner struct {
 	words      [][]byte
 	keys, args [][]byte
 	first      collection // That of the first key.
+	list       list       // Or this.
 	picked     picks
 	name       []byte
 	spare      []byte // See room.
@@ -96,6 +97,7 @@ func (r *Runner) run(key []byte, command shard.Command) ([]byte, *wire.Refusal) 
 	answer := r.out.Buf
 	clear(r.words)
 	r.picked.reset()
+	r.list.reset()
 	r.source, r.store, r.first = nil, nil, collection{}
 	if cap(answer) > keptBytes {
 		r.out.Buf = nil

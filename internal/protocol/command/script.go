@@ -179,7 +179,7 @@ func (s *Script) MayCall(name []byte) (allowed, known bool) {
 }
 
 func (*Script) named(name []byte) *Command {
-	if c := Named(name); c != nil && !c.RunsScript() {
+	if c := Named(name); c != nil && !c.RunsScript() && !c.Has(Internal) {
 		return c
 	}
 	if i := slices.IndexFunc(onlyInScripts, func(c Command) bool { return Is(name, c.Name) }); i >= 0 {

@@ -146,35 +146,45 @@ func popEnd(d direction) action {
 	}
 }
 
-// popFromFirst is ZMPOP.
-func popFromFirst(r *Runner) *wire.Refusal {
-	if len(r.args) == 0 || !Is(r.args[0], "min") && !Is(r.args[0], "max") {
-		return ErrSyntax
-	}
-	count, rest := 1, r.args[1:]
-	if len(rest) >= 2 && Is(rest[0], "count") {
-		var ok bool
-		if count, ok = parseCount(rest[1], 1); !ok {
-			return invalid("count should be greater than 0")
-		}
-		rest = rest[2:]
-	}
-	if len(rest) > 0 {
-		return ErrSyntax
-	}
+// popFromFirst pops from the first of the keys that has members. It starts a reply of so many parts with that key's name, and has members write the rest.
+func (r *Runner) popFromFirst(d direction, count, parts int, members func()) *wire.Refusal {
 	for _, key := range r.keys {
 		c, bad := r.openKey(key, shard.TypeSortedSet)
 		if bad != nil {
 			return bad
 		}
 		if c.size > 0 {
-			c.pop(direction(Is(r.args[0], "max")), count)
-			r.out.Array(2)
+			c.pop(d, count)
+			r.out.Array(parts)
 			r.out.bulk(shard.NameOf(key))
-			r.out.pairs(c.kind, &r.picked, true)
+			members()
 			return nil
 		}
 	}
 	r.out.Null('*')
 	return nil
+}
+
+// popManyScored is ZMPOP.
+func popManyScored(r *Runner) *wire.Refusal {
+	d, count, bad := r.parseManyPops("min", "max")
+	if bad != nil {
+		return bad
+	}
+	return r.popFromFirst(d, count, 2, func() { r.out.pairs(shard.TypeSortedSet, &r.picked, true) })
+}
+
+// popFirstScored is BZPOPMIN or BZPOPMAX.
+func popFirstScored(d direction) action {
+	return func(r *Runner) *wire.Refusal {
+		if bad := r.checkTimeout(); bad != nil {
+			return bad
+		}
+		return r.popFromFirst(d, 1, 3, func() {
+			for it := range r.picked.all {
+				r.out.bulk(it.name)
+				r.out.score(it.score())
+			}
+		})
+	}
 }

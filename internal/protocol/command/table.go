@@ -43,11 +43,13 @@ const (
 	ScriptKeys        // A script, and then the same. There may be none.
 	UsageKey          // One, behind the word USAGE.
 	WholeDatabase     // It names none, and concerns them all.
+	KeysAndTimeout    // The timeout is the last word.
+	TimeoutAndCountedKeys
 	noKeys
 )
 
 // Flags say what others must know of a command.
-type Flags uint8
+type Flags uint16
 
 // The flags.
 const (
@@ -63,6 +65,10 @@ const (
 	Unrepeatable
 	// Draws says that a read chooses at random, so that two callers must not share its reply.
 	Draws
+	// Blocks says that a server waits after a null reply, and tries again. See blocking.go.
+	Blocks
+	// Internal marks a command that only Cascade's tools and Go client send, and that no Redis port or script has.
+	Internal
 	// namesChannel says that its key is none.
 	namesChannel
 )
@@ -159,6 +165,31 @@ var Commands = []Command{
 	{"sdiff", -2, OnlyKeys, anyLevel, Reads, combineSets(subtract)},
 	{"sintercard", -3, CountedKeys, anyLevel, Reads, countCommon(shard.TypeSet)},
 
+	{"lpush", -3, OneKey, shard.Level5, Writes, pushValues(forward, true)},
+	{"rpush", -3, OneKey, shard.Level5, Writes, pushValues(backward, true)},
+	{"lpushx", -3, OneKey, shard.Level5, Writes | CountsChanges, pushValues(forward, false)},
+	{"rpushx", -3, OneKey, shard.Level5, Writes | CountsChanges, pushValues(backward, false)},
+	{"lpop", -2, OneKey, shard.Level5, Writes, popValues(forward)},
+	{"rpop", -2, OneKey, shard.Level5, Writes, popValues(backward)},
+	{"lmpop", -4, CountedKeys, shard.Level5, Writes, action(popManyValues)},
+	{"lmove", 5, TwoKeys, shard.Level5, Writes, action(moveValue)},
+	{"rpoplpush", 3, TwoKeys, shard.Level5, Writes, action(moveValue)},
+	{"blpop", -3, KeysAndTimeout, shard.Level5, Writes | Blocks, popFirstValue(forward)},
+	{"brpop", -3, KeysAndTimeout, shard.Level5, Writes | Blocks, popFirstValue(backward)},
+	{"blmpop", -5, TimeoutAndCountedKeys, shard.Level5, Writes | Blocks, action(popManyValues)},
+	{"blmove", 6, TwoKeys, shard.Level5, Writes | Blocks, action(moveValue)},
+	{"brpoplpush", 4, TwoKeys, shard.Level5, Writes | Blocks, action(moveValue)},
+	{"lset", 4, OneKey, shard.Level5, Writes, onList(setValue)},
+	{"linsert", 5, OneKey, shard.Level5, Writes | CountsChanges, action(insertValue)},
+	{"lrem", 4, OneKey, shard.Level5, Writes | CountsChanges, action(removeValues)},
+	{"ltrim", 4, OneKey, shard.Level5, Writes, onListRange(keepValues)},
+	{"cs.lput", -4, OneKey, shard.Level5, Writes | Internal, onList(putValues)},
+	{"cs.lscan", 5, OneKey, shard.Level5, Reads | Internal, onList(scanValues)},
+	{"llen", 2, OneKey, shard.Level5, Reads, onList(getLength)},
+	{"lindex", 3, OneKey, shard.Level5, Reads, onList(getValue)},
+	{"lrange", 4, OneKey, shard.Level5, Reads, onListRange(getValues)},
+	{"lpos", -3, OneKey, shard.Level5, Reads, action(findValues)},
+
 	{"zadd", -4, OneKey, anyLevel, Writes, action(addScored)},
 	{"zincrby", 4, OneKey, anyLevel, Writes, action(incrementScore)},
 	{"zrem", -3, OneKey, anyLevel, Writes | CountsChanges, on(shard.TypeSortedSet, removeNamed)},
@@ -167,7 +198,10 @@ var Commands = []Command{
 	{"zremrangebylex", 4, OneKey, anyLevel, Writes | CountsChanges | Unrepeatable, removeRange(byLex)},
 	{"zpopmin", -2, OneKey, anyLevel, Writes, popEnd(forward)},
 	{"zpopmax", -2, OneKey, anyLevel, Writes, popEnd(backward)},
-	{"zmpop", -4, CountedKeys, anyLevel, Writes, action(popFromFirst)},
+	{"zmpop", -4, CountedKeys, anyLevel, Writes, action(popManyScored)},
+	{"bzpopmin", -3, KeysAndTimeout, shard.Level5, Writes | Blocks, popFirstScored(forward)},
+	{"bzpopmax", -3, KeysAndTimeout, shard.Level5, Writes | Blocks, popFirstScored(backward)},
+	{"bzmpop", -5, TimeoutAndCountedKeys, shard.Level5, Writes | Blocks, action(popManyScored)},
 	{"zrangestore", -5, TwoKeys, anyLevel, Writes, action(storeRange)},
 	{"zinterstore", -4, OneAndCountedKeys, anyLevel, Writes, storeSortedSets(intersect)},
 	{"zunionstore", -4, OneAndCountedKeys, anyLevel, Writes, storeSortedSets(unite)},

@@ -39,7 +39,7 @@ func chargeFor(req *wire.Request) int64 {
 		bytes = min(bytes, shard.MaxBatchBytes) // A client's share holds any one read.
 	case wire.List:
 		bytes = len(req.Listing.Prefix) + len(req.Listing.From) + len(req.Listing.Pattern)
-	case wire.Listen:
+	case wire.Listen, wire.ListenKeys:
 		bytes = (len(req.Interest.Add) + len(req.Interest.Drop)) * channelHashBytes
 	}
 	return int64(max(0, bytes-placeBytes))

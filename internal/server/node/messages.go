@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -16,7 +17,7 @@ func hasMessage(e shard.Entry) bool {
 	return false
 }
 
-// listen is follow for a wire.Listen.
+// listen is follow for a wire.Listen or wire.ListenKeys.
 func (r *reads) listen(w *wait, hasRoom func(deadline shard.Instant) bool) (_ []shard.Entry, refusal *wire.Refusal, until *signal) {
 	id, asked := w.req.Shard, w.req.Interest
 	if asked.Listener == 0 {
@@ -28,7 +29,11 @@ func (r *reads) listen(w *wait, hasRoom func(deadline shard.Instant) bool) (_ []
 			return nil, refusal, nil
 		}
 	}
-	entries, refusal, until := r.follow(w, anyChannel, r.turnMessages, hasRoom)
+	tag := anyChannel
+	if w.req.Verb == wire.ListenKeys {
+		tag = nil
+	}
+	entries, refusal, until := r.follow(w, tag, r.turnMessages, hasRoom)
 	if asked.Base != asked.Version {
 		until = nil
 	}
@@ -45,12 +50,15 @@ func (r *reads) turnMessages(w *wait, last shard.Position) ([]shard.Entry, *wire
 		return nil, errOtherInterest
 	}
 	w.looked += shard.Position(len(entries))
+	if w.req.Verb == wire.ListenKeys {
+		return command.NewsOfKeys(entries, in.wants), refusal
+	}
 	kept := entries[:0]
 	var wanted []shard.Effect
 	for _, e := range entries {
 		wanted = wanted[:0]
 		for message := range e.Messages() {
-			if _, listens := in.channels[message.Hash()]; listens {
+			if in.wants(message.Hash()) {
 				wanted = append(wanted, message.Effect())
 			}
 		}
@@ -59,4 +67,10 @@ func (r *reads) turnMessages(w *wait, last shard.Position) ([]shard.Entry, *wire
 		}
 	}
 	return kept, refusal
+}
+
+// wants needs the interest's lock.
+func (in *interest) wants(hash shard.ChannelHash) bool {
+	_, listens := in.channels[hash]
+	return listens
 }

@@ -60,7 +60,7 @@ func (r *reads) advance(w *wait, hasRoom func(deadline shard.Instant) bool) (_ *
 	if w.met && req.Verb == wire.Follow {
 		entries, refusal, until = r.follow(w, req.Tag, r.turnPage, hasRoom)
 	}
-	if w.met && req.Verb == wire.Listen {
+	if w.met && req.Verb.Listens() {
 		entries, refusal, until = r.listen(w, hasRoom)
 	}
 	if w.met && req.Verb == wire.Trace {

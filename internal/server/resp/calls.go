@@ -15,12 +15,13 @@ import (
 var keySpans = [...]keySpan{
 	command.OneKey: oneKey, command.TwoKeys: {1, 2, 1}, command.OnlyKeys: allKeys, command.KeyPairs: {1, -1, 2},
 	command.CountedKeys: {2, 2, 1}, command.OneAndCountedKeys: oneKey, command.ScriptKeys: {3, 3, 1}, command.UsageKey: {2, 2, 1},
+	command.KeysAndTimeout: {1, -2, 1}, command.TimeoutAndCountedKeys: {3, 3, 1},
 }
 
 func keyCommands() (table []handler) {
 	for i := range command.Commands {
 		row := &command.Commands[i]
-		if row.RunsScript() || row.Keys == command.WholeDatabase {
+		if row.RunsScript() || row.Keys == command.WholeDatabase || row.Has(command.Internal) {
 			continue // See scripts.go and databases.go.
 		}
 		cmd := handler{name: row.Name, arity: row.Arity, needs: auth.ReadOnly, keys: keySpans[row.Keys], onKeys: row}
@@ -29,6 +30,9 @@ func keyCommands() (table []handler) {
 		}
 		if row.Has(command.Reads) {
 			cmd.hold = holdCall
+		}
+		if row.Has(command.Blocks) {
+			cmd.start = (*conn).block
 		}
 		if !row.HasPlan() {
 			cmd.level = row.Level
@@ -54,10 +58,7 @@ func (c *conn) stepOf(cmd *handler, a args) (step, *wire.Refusal) {
 	if cmd.onKeys == nil {
 		return cmd.plan(c, a)
 	}
-	call, bad := cmd.onKeys.Split(a[1:])
-	if bad == nil {
-		call.Keys, bad = c.stored(call.Keys)
-	}
+	call, bad := c.callOf(cmd, a)
 	switch {
 	case bad != nil:
 		return step{}, bad
@@ -68,6 +69,15 @@ func (c *conn) stepOf(cmd *handler, a args) (step, *wire.Refusal) {
 	}
 	plan, bad := call.Plan()
 	return step{keys: plan.Reads, ops: plan.Ops, planned: plan.Reply, skipsValues: plan.SkipValues, timed: plan.Timed}, bad
+}
+
+// callOf takes a command of the engine's table, and returns it with its stored keys.
+func (c *conn) callOf(cmd *handler, a args) (command.Call, *wire.Refusal) {
+	call, bad := cmd.onKeys.Split(a[1:])
+	if bad == nil {
+		call.Keys, bad = c.stored(call.Keys)
+	}
+	return call, bad
 }
 
 // commandStep has the engine run a call.

@@ -70,8 +70,10 @@ func namesChannels(command string) bool {
 	return slices.Contains([]string{"subscribe", "ssubscribe", "psubscribe", "unsubscribe", "sunsubscribe", "punsubscribe"}, command)
 }
 
-func newHub(b *backend, memory int64) *pubsub.Hub {
+// newHub takes wire.Listen for a hub of channels, and wire.ListenKeys for one of keys.
+func newHub(b *backend, memory int64, verb wire.Verb) *pubsub.Hub {
 	ask := func(ctx context.Context, req *wire.Request) route.Result {
+		req.Verb = verb
 		answer := b.askCopies(ctx, req, &view{arrival: clock.Now()}, false)
 		if answer.Code != wire.OK {
 			return route.Result{Err: &route.Error{Refusal: answer.Refusal, Shard: req.Shard}}

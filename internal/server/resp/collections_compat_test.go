@@ -38,10 +38,14 @@ const (
 		"~ZSCAN z 0 COUNT 9999 NOSCORES scanning|ZUNION two z zs combining combining|ZINTER two z zs combining combining|ZDIFF two z zs combining|" +
 		"ZUNIONSTORE z two z zs combining|ZINTERCARD two z zs|ZINTERCARD 2 z z LIMIT n|" +
 		"ZADD lex 0 m 0 m 0 m|ZRANGEBYLEX lex name name ranging|ZREVRANGEBYLEX lex name name|ZRANGE lex name name BYLEX ranging|ZLEXCOUNT lex name name"
+	listForms = "LPUSH l m|RPUSH l m|LPUSH l m m m m|RPUSH l m m m m|RPUSH l m m m m m m|LPUSHX l m|RPUSHX l m m|LPOP l|RPOP l|LLEN l|LINDEX l n|LINDEX l x|LRANGE l 0 -1|" +
+		"LRANGE l n n|LRANGE l n v|LSET l n m|LSET l x m|LINSERT l where m m|LINSERT l where m m|LREM l n m|LREM l v m|LPOS l m|LPOS l m seeking seeking|LPOS l m RANK n COUNT n|" +
+		"LMOVE l l hand hand|RPOPLPUSH l l|LTRIM l 1 -2|LMPOP two l l hand|BLPOP l l wait|BRPOP l wait|BLMOVE l l hand hand wait|BRPOPLPUSH l l wait|BLMPOP wait two l l hand"
 	// These often leave little of a collection, so they are drawn less often.
 	drasticForms = "~SPOP s all|SINTERSTORE s s s|SDIFFSTORE s s s|ZREMRANGEBYRANK z n n|ZREMRANGEBYSCORE z end end|ZREMRANGEBYLEX lex name name|ZPOPMIN z n|" +
 		"ZPOPMAX z n|ZMPOP two z z side|ZMPOP 1 z side COUNT n|ZRANGESTORE z z n n ranging|ZRANGESTORE z z end end BYSCORE|" +
-		"ZINTERSTORE z two z zs combining|ZDIFFSTORE z 2 z zs|DEL k|DEL any|RENAME k any|RENAME h h|COPY z z REPLACE|PEXPIREAT k 1 f|EXPIRE k -1 f"
+		"LPOP l n|RPOP l n|LPOP l n n|LTRIM l n n|LMPOP 1 l hand COUNT n|BLMPOP wait 2 l l hand COUNT n|BZPOPMIN z z wait|BZPOPMAX z wait|BZMPOP wait two z z side COUNT n|" +
+		"COPY l l REPLACE|ZINTERSTORE z two z zs combining|ZDIFFSTORE z 2 z zs|DEL k|DEL any|RENAME k any|RENAME h h|COPY z z REPLACE|PEXPIREAT k 1 f|EXPIRE k -1 f"
 	otherForms = "GET k|MGET k k|STRLEN k|TYPE k|EXISTS k k|INCR any|SET any v|SET any v o GET|SET any v o|SETNX any v|GETSET any v|GETDEL k|GETEX k PERSIST|" +
 		"EXPIREAT k t|EXPIREAT k t f|EXPIREAT k t f f|PERSIST k|EXPIRETIME k|PING|TOUCH k k|SET any v IFEQ v|SET any v IFEQ v GET|DELIFEQ any v|" +
 		"MSETNX any v any v|INCRBYFLOAT any score|GETRANGE any n n|SETRANGE any n v|SETBIT any n bit|GETBIT any n|BITCOUNT any|BITCOUNT any n n unit|" +
@@ -73,8 +77,8 @@ func newCollectionDraw(seed uint64) *collectionDraw {
 		members = append(members, string(letter), string(letter)+strings.Repeat("x", 1+int(seed%3)*150))
 	}
 	for word, choices := range map[string]string{
-		"h": mostly("@h1|@h2"), "s": mostly("@s1|@s2"), "z": mostly("@z1|@z2"), "zs": mostly("@z1|@z2|@s1"), "lex": own("@lex"), "any": own("@any"),
-		"k": own("@h1|@h2|@s1|@s2|@z1|@z2|@lex|@any"), "m": strings.Join(members, "|"),
+		"h": mostly("@h1|@h2"), "s": mostly("@s1|@s2"), "z": mostly("@z1|@z2"), "zs": mostly("@z1|@z2|@s1"), "l": mostly("@l1|@l2"), "lex": own("@lex"), "any": own("@any"),
+		"k": own("@h1|@h2|@s1|@s2|@z1|@z2|@l1|@l2|@lex|@any"), "m": strings.Join(members, "|"),
 		"v":         `0|1|-7|x|""|007|1.5|9223372036854775807`,
 		"n":         "0|0|1|2|3|5|8|12|-1|-1|-2|-4|-9|99|-99",
 		"score":     `0|1|2|-3|0.1|2.5|-.5|1e3|1e-5|1.25e-9|1e17|3e22|123456789.123456789|1700000000123|inf|-inf|+Infinity|nan|x|""|1e999999|1_0`,
@@ -83,6 +87,10 @@ func newCollectionDraw(seed uint64) *collectionDraw {
 		"all":       "999|999|999|0|x",
 		"two":       "2|2|2|2|2|2|2|1|9|0|x",
 		"side":      "MIN|max|MIN|max|BAD",
+		"hand":      "LEFT|right|LEFT|right|LEFT|right|BAD",
+		"where":     "BEFORE|after|BEFORE|after|BAD",
+		"seeking":   "|RANK 2|RANK -1|RANK -2|RANK 0|COUNT 0|COUNT 2|COUNT -1|MAXLEN 5|MAXLEN 0|MAXLEN x|RANK -9223372036854775808|BAD",
+		"wait":      "0.001|0.001|0.001|0.001|0.001|1e-3|-1|x|inf|1e18",
 		"adding":    "NX|XX|GT|LT|CH|incr",
 		"ranging":   "||WITHSCORES|WITHSCORES|REV|LIMIT 1 3|LIMIT 0 -1|LIMIT 2 0|LIMIT x 1|BAD",
 		"scanning":  "|MATCH *|MATCH [a-e]*|MATCH ?|NOVALUES|COUNT 0|BAD",
@@ -96,7 +104,7 @@ func newCollectionDraw(seed uint64) *collectionDraw {
 		"o":         "NX|XX|KEEPTTL",
 		"t":         "8000000000|9000000000",
 		"f":         "NX|XX|GT|LT",
-		"form":      strings.Repeat(strings.Join([]string{hashForms, setForms, sortedForms, otherForms, ""}, "|"), 3) + drasticForms + further,
+		"form":      strings.Repeat(strings.Join([]string{hashForms, setForms, sortedForms, listForms, otherForms, ""}, "|"), 3) + drasticForms + further,
 	} {
 		d.choices[word] = strings.Split(choices, "|")
 	}

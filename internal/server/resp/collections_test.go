@@ -49,11 +49,15 @@ const collectionScript = `
 	SUNIONSTORE a b c d                  => -ERR the keys are in different shards...
 	SADD @s a                            => :1
 	SMOVE @s cascade:restoring:@ a       => -ERR only ...
-	LPUSH @l a                           => -ERR unknown command 'LPUSH'; Cascade has no lists...
+	LPUSH @l a b                         => :2
+	CS.WRITE @l ID @l DO RPOP @l         => ['a' # #]
+	CS.WRITE @l ID @l DO RPOP @l         => ['a' # #]
+	CS.CHANGES TAG @ AFTER 0             => [[...[# 'members' '@l' ['list' :1 'whole' ['-2' 'b'] []] :0]] # #]
+	SCAN 0 MATCH @* TYPE list            => ['0' ['@l']]
 	XADD @x * a b                        => -ERR unknown command 'XADD'; Cascade has no streams...
 	FUNCTION LIST                        => -ERR unknown command 'FUNCTION'; Cascade has no functions...
 	CS.DELTAG @                          => [# #]
-	EXISTS @h @z @s                      => :0`
+	EXISTS @h @z @s @l                   => :0`
 
 func TestCollections(t *testing.T) {
 	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: testShards, GatewaysPerRegion: 1})

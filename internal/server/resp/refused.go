@@ -15,11 +15,8 @@ import (
 
 // missing names the commands of the parts of Redis that Cascade lacks, by what to say of them.
 var missing = map[string]string{
-	"lists; a sorted set can keep items in order": "lpush rpush lpushx rpushx lpop rpop lmpop blpop brpop blmpop llen lrange lindex linsert " +
-		"lset lrem ltrim lpos lmove blmove rpoplpush brpoplpush",
 	"streams; CS.CHANGES follows a tag's writes": "xadd xread xreadgroup xrange xrevrange xlen xdel xtrim xack xgroup xpending xclaim xautoclaim xinfo xsetid",
 	"functions; use EVAL":                        "function fcall_ro",
-	"commands that block":                        "bzpopmin bzpopmax bzmpop",
 	"lifetimes for single fields":                "hexpire hpexpire hexpireat hpexpireat httl hpttl hexpiretime hpexpiretime hpersist hgetex hsetex",
 	"commands across databases":                  "flushall move swapdb",
 	"HyperLogLogs":                               "pfadd pfcount pfmerge",

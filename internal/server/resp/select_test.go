@@ -196,9 +196,9 @@ func TestATokensRightsHoldInADatabase(t *testing.T) {
 
 func TestWhatIsRefusedIsCountedUnderFewNames(t *testing.T) {
 	c := newFake().connect(t)
-	c.pipeline("LPUSH l 1", "lpush l 2", "hunter2", "hunter3", "CLIENT TRACKING on", "CLIENT hunter2", "MSET a 1 b 2", "MULTI", "GET a", "GET b", "EXEC", "KEYS *", "PSUBSCRIBE *",
+	c.pipeline("PFADD l 1", "pfadd l 2", "hunter2", "hunter3", "CLIENT TRACKING on", "CLIENT hunter2", "MSET a 1 b 2", "MULTI", "GET a", "GET b", "EXEC", "KEYS *", "PSUBSCRIBE *",
 		"MGET"+strings.Repeat(" k", shard.MaxBatchKeys+1))
-	want := "'# Refused|refused_client:1|refused_client|tracking:1|refused_keys:1|refused_lpush:2|refused_mget:1|refused_mset:1|refused_multi:1|refused_other:2|refused_psubscribe:1|'"
+	want := "'# Refused|refused_client:1|refused_client|tracking:1|refused_keys:1|refused_mget:1|refused_mset:1|refused_multi:1|refused_other:2|refused_pfadd:2|refused_psubscribe:1|'"
 	if got := strings.ReplaceAll(c.do("INFO refused"), "\r\n", "|"); got != want {
 		t.Errorf("got %s", got)
 	}
@@ -208,7 +208,7 @@ func TestAScriptThatEndsWithARefusalIsCounted(t *testing.T) {
 	_, addr := newFake().serve(t, Options{Level: func() shard.Level { return shard.Level5 }})
 	c := dial(t, addr)
 	c.play(`
-		EVAL "return redis.call('rpush',KEYS[1],1)" 1 l  => -ERR Unknown command called from script...
+		EVAL "return redis.call('pfadd',KEYS[1],1)" 1 l  => -ERR Unknown command called from script...
 		EVAL_RO "return redis.call('get','{b}')" 1 {a}   => -ERR the script's keys are in another shard...
 		EVAL "return redis.call('get','k')" 0            => -ERR the script has declared no key...
 		EVAL "error('its own')" 0                        => -ERR ...

@@ -34,6 +34,7 @@ type result struct {
 	failure  shard.Failure // Set if the refusal is a write's outcome.
 	shard    shard.ID
 	position shard.Position
+	unlogged bool        // It is a write that has changed nothing, and follows the entry at its position.
 	rows     []shard.Row // One for each key.
 	numbers  []int64     // One for each op.
 	replies  [][]byte    // Nil, or one for each op. See shard.Outcome.

@@ -1,0 +1,158 @@
+package resp
+
+import (
+	"errors"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
+	"github.com/cascade-kv/cascade/internal/server/waiting"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
+)
+
+// A command that blocks is an ordinary write, which is tried again whenever the server's waiting.Room calls it.
+// Each try has an id of its own, and is settled before the next. So at most one of them pops, whatever fails meanwhile.
+
+const (
+	// waitersShare is the part of the memory for blocked commands.
+	waitersShare = 16
+	// fullLook is how often a blocked connection looks for news if it cannot wait in a read, because its backlog is full.
+	fullLook = 10 * time.Millisecond
+)
+
+// blocked is a connection's command that blocks.
+type blocked struct {
+	conn *conn
+	step step
+	// What came of the last try. Both are zero after an error.
+	empty    bool
+	position shard.Position
+
+	mu      sync.Mutex
+	reading bool // A call must interrupt the connection's read.
+}
+
+// block starts a command that has command.Blocks. The commands behind it wait, as in Redis.
+func (c *conn) block(a args) {
+	call, bad := c.callOf(lookUp(a[0]), a.clone())
+	if bad != nil {
+		c.fail(bad)
+		return
+	}
+	b, began := &blocked{conn: c, step: c.commandStep(call)}, clock.Now()
+	b.step.reply = b.takeReply
+	b.try()
+	if !b.empty {
+		return
+	}
+	wait, deadline := call.Wait(), time.Time{}
+	if wait.Timeout != 0 {
+		deadline = time.Now().Add(wait.Timeout - clock.Now().Sub(began))
+	}
+	c.excusePoll()
+	c.unload()
+	c.sendReplies() // Before it can be called, since a client may be slow to take them.
+	id, _ := b.step.home(c.server.opts.Shards)
+	w, bad := c.server.waiters.Enter(id, wait, c.commandBytes, b.position, b.wake)
+	if bad != nil {
+		c.fail(bad)
+		return
+	}
+	for b.await(w, deadline) {
+		b.try()
+		if !b.empty {
+			w.Leave(b.position)
+			return
+		}
+		w.FoundEmpty(b.position)
+	}
+	w.Leave(0)
+	b.giveUp()
+}
+
+// try writes the reply, unless the keys are empty.
+func (b *blocked) try() {
+	b.empty, b.position = false, 0
+	b.conn.startStep(&b.step)
+	b.conn.settle()
+}
+
+func (b *blocked) takeReply(o *output, r *result) {
+	reply := r.replyOf(0)
+	switch b.empty = command.IsNull(reply); {
+	case b.empty && r.unlogged:
+		b.position = r.position
+	case b.empty:
+		b.position = r.position - 1 // Another client's push may follow the try in their shared entry.
+	case len(reply) > 0 && reply[0] == '-':
+		o.Ready(reply)
+	default:
+		b.position = r.position
+		replyCommand(o, r)
+	}
+}
+
+// giveUp ends a wait that has brought nothing. A connection that must close does so without a reply, as in
+// Redis, unless its client would then send other commands again too.
+func (b *blocked) giveUp() {
+	c := b.conn
+	if c.closing() && c.onlyInHand() {
+		c.done = true
+	}
+	if !c.done {
+		c.out.Null('*')
+	}
+}
+
+func (b *blocked) wake() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.reading {
+		interruptRead(b.conn.stream.socket)
+	}
+}
+
+func (b *blocked) setReading(on bool, deadline time.Time) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.reading = on
+	_ = b.conn.stream.socket.SetReadDeadline(deadline)
+}
+
+// await reports whether the room has called the waiter before a deadline, which may be zero. It reads ahead meanwhile,
+// since any hang-up ends the connection, as in Redis. So nothing is popped for a client that is known to have left.
+func (b *blocked) await(w *waiting.Waiter, deadline time.Time) (called bool) {
+	c, s := b.conn, &b.conn.stream
+	c.pause()
+	c.sendReplies()
+	c.yieldFloor()
+	b.setReading(true, deadline) // This may replace the interruption of a server that closes, so closing is asked afterwards.
+	const firstChunkBytes = 64
+	chunk := make([]byte, firstChunkBytes)
+	for !called && !c.done && !c.closing() && (deadline.IsZero() || time.Now().Before(deadline)) {
+		switch called = w.Called(); {
+		case called:
+		case s.backlog.size() >= afterGap.bytes || !s.hasBacklogRoom():
+			time.Sleep(fullLook)
+			c.done = link.CallerOf(s.socket).Gone
+		default:
+			err := s.readAhead(chunk)
+			c.done = err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
+			if err == nil && len(chunk) < spoolChunkBytes {
+				chunk = make([]byte, 2*len(chunk))
+			}
+		}
+	}
+	b.setReading(false, time.Time{})
+	c.done = c.done || called && link.CallerOf(s.socket).Gone
+	c.presence.movedAt = clock.Now() // It has not stood still, but listened.
+	c.presence.readAt = c.presence.movedAt
+	if c.subscriber != nil && !c.subscriber.inBatch {
+		c.takeFloor()
+	}
+	c.stamp()
+	return called && !c.done
+}
