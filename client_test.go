@@ -65,7 +65,7 @@ func testCluster(t *testing.T, gateways int) {
 	}
 	for name, test := range map[string]func(*testing.T, *cascade.Client){
 		"Values": testValues, "Conditions": testConditions, "RequestID": testRequestID, "Expiry": testExpiry,
-		"Hashes": testHashes, "Sets": testSets, "SortedSets": testSortedSets, "WrongTypes": testWrongTypes, "LargeCollections": testLargeCollections,
+		"Hashes": testHashes, "Lists": testLists, "Sets": testSets, "SortedSets": testSortedSets, "WrongTypes": testWrongTypes, "LargeCollections": testLargeCollections,
 		"CommandsOnStrings": testCommandsOnStrings,
 		"Databases":         testDatabases, "Scripts": testScripts,
 		"AFeedMirrorsACollection": testAFeedMirrorsACollection,

@@ -72,6 +72,31 @@ func testSets(t *testing.T, c *cascade.Client) {
 	wantError(t, failure(c.Batch(ctx, cascade.SMoveOp("{s}a", elsewhere, "1"))), cascade.ErrInvalid)
 }
 
+func testLists(t *testing.T, c *cascade.Client) {
+	ctx, key := t.Context(), "{l}queue"
+	shows(t, must(c.Push(ctx, key, cascade.Right, [][]byte{[]byte("a"), nil, []byte("c"), []byte("d")})).Results, "[4]")
+	for range 2 {
+		shows(t, fmt.Sprintf("%q", first(c.Pop(ctx, key, cascade.Left, 2, cascade.RequestID("two")))), `["a" ""]`)
+	}
+	w := must(c.Batch(ctx, cascade.LMoveOp(key, "{l}active", cascade.Right, cascade.Left), cascade.LTrimOp(key, 1, 0)))
+	shows(t, w.Replies[0].Strings(), "[d]")
+	shows(t, len(first(c.Pop(ctx, key, cascade.Left, 1))), "0")
+	wantError(t, failure(c.Push(ctx, key, "middle", [][]byte{nil})), cascade.ErrInvalid)
+	values := make([][]byte, 2500)
+	for i := range values {
+		values[i] = fmt.Append(nil, i)
+	}
+	must(c.Push(ctx, key, cascade.Right, values))
+	must(c.Batch(ctx, cascade.CommandOp([]string{"LREM", key, "1", "1"})))
+	shows(t, fmt.Sprintf("%s", must(c.LRange(ctx, key, 0, 2)).Value), "[0 2 3]")
+	shows(t, must(c.LLen(ctx, key)).Value, "2499")
+	var scanned [][]byte
+	for member, err := range c.Members(ctx, key) {
+		scanned = append(scanned, must(member, err).Value)
+	}
+	shows(t, scanned, fmt.Sprint(slices.Delete(values, 1, 2)))
+}
+
 func testSortedSets(t *testing.T, c *cascade.Client) {
 	ctx, key := t.Context(), "{z}inbox"
 	must(c.ZAdd(ctx, key, []cascade.Scored{

@@ -104,7 +104,7 @@ func formOf(name string) (string, bool) {
 
 // initialOf returns the first letter of the keys that suit a command.
 func initialOf(name string) string {
-	if name = strings.TrimPrefix(name, "b"); strings.Contains("hsz", name[:1]) {
+	if name = strings.TrimPrefix(name, "b"); strings.IndexAny(name, "hsz") == 0 {
 		return name[:1]
 	}
 	return "l"
