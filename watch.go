@@ -25,7 +25,7 @@ type Feed struct {
 // ChangeKind says what a Change did.
 type ChangeKind = shard.EffectKind
 
-// The kinds of Change. An expiry is a KeyDeleted.
+// The kinds of Change. An expiry is a KeyDeleted, in an Event that is Expired.
 const (
 	KeyPut     ChangeKind = shard.Put
 	KeyDeleted ChangeKind = shard.Delete
@@ -57,6 +57,8 @@ type Change struct {
 type Event struct {
 	Shard    ShardID
 	Position Position
+	Time     time.Time // When the primary took the write.
+	Expired  bool      // No client made these changes: lifetimes have ended.
 	Changes  []Change
 }
 
@@ -117,12 +119,7 @@ func (s *Session) follow(ctx context.Context, feed Feed, opts []ReadOption, yiel
 			return result.Err
 		}
 		for _, entry := range result.Response.Entries {
-			event := Event{Shard: req.Shard, Position: entry.Position, Changes: changesOf(entry, req.Tag)}
-			if plan.Session != nil {
-				s.looksBack.Store(true)
-				plan.Session.Observe(event.Shard, event.Position) // A read prompted by an event must show it.
-			}
-			if len(event.Changes) > 0 && !yield(event, nil) {
+			if event := s.eventOf(req.Shard, entry, req.Tag, plan.Session); len(event.Changes) > 0 && !yield(event, nil) {
 				return nil
 			}
 		}
@@ -145,11 +142,22 @@ func outlastOverload(ctx context.Context, plan route.Plan, attempt func(route.Pl
 	}
 }
 
+// eventOf returns an entry's event, and adds it to seen unless that is nil. A read that an event prompts must show it.
+func (s *Session) eventOf(id ShardID, entry shard.Entry, tag []byte, seen *route.Session) Event {
+	if seen != nil {
+		s.looksBack.Store(true)
+		seen.Observe(id, entry.Position)
+	}
+	event := Event{Shard: id, Position: entry.Position, Time: timeOf(entry.Date()), Changes: changesOf(entry, tag)}
+	event.Expired = entry.Date() != 0 && entry.IsExpiry() // An older release gives a tag's entries without date or outcome.
+	return event
+}
+
 // changesOf returns an entry's effects under tag, or all of them if tag is empty.
 func changesOf(entry shard.Entry, tag []byte) []Change {
 	var changes []Change
 	for e := range command.Changes(entry) {
-		if !e.Under(tag) {
+		if !e.Under(tag) || e.IsRestores() {
 			continue
 		}
 		database, name := e.Place()

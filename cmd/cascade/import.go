@@ -15,7 +15,7 @@ import (
 func newImportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import [FILE]",
-		Short: "Store rows from JSON Lines, or copy a Redis or Valkey",
+		Short: "Store rows from JSON Lines, or copy a Redis, a Valkey or another Cascade",
 		Long: `Store the rows in a file, or from standard input. The last line for a key wins. A
 bad line stops the import, with every line before it stored and none after it.
 With --from-line and a pipe, one that continues a key of another type fails it only at the end.` + linesHelp + fromHelp,

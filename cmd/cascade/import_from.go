@@ -27,14 +27,15 @@ import (
 
 const fromHelp = `
 
-With --from, copy a Redis or Valkey instead: a live server, all of its cluster, or an
+With --from, copy another Cascade, or a Redis or Valkey: a server, its cluster or an
 RDB file. Every key is read back and compared. One that Cascade cannot hold is named
 on standard output, and makes the exit code 1.
 
   cascade import --from dump.rdb
   cascade import --from redis://10.0.0.5:6379 --from-is-primary --follow
+  cascade import --from cascade://10.0.0.5:7016 --follow
 
-A server cannot tell that another has taken its place. So unless it is part of a
+A Redis server cannot tell that another has taken its place. So unless it is part of a
 cluster, name its Sentinels, or vouch for it with --from-is-primary.
 
 To cut over with --follow, stop the source's writers and then interrupt the import.
@@ -43,6 +44,7 @@ It takes the last changes, checks them and that the source is still the primary,
 // redisSource is the flags of an import from Redis.
 type redisSource struct {
 	from, ca, certificate, key string
+	credentials                string
 	sentinels                  []string
 	follow, isPrimary          bool
 	database                   uint32
@@ -51,7 +53,8 @@ type redisSource struct {
 
 func newRedisSource(cmd *cobra.Command) *redisSource {
 	s, flags := new(redisSource), cmd.Flags()
-	flags.StringVar(&s.from, "from", "", "an RDB file, or the `URL` redis[s]://[USER:PASSWORD@]HOST:PORT; $REDISCLI_AUTH may give the password")
+	flags.StringVar(&s.from, "from", "", "an RDB file, cascade://HOST:PORT, or the `URL` redis[s]://[USER:PASSWORD@]HOST:PORT; $REDISCLI_AUTH may give the password")
+	flags.StringVar(&s.credentials, "from-credentials", "", "`folder` with the admin's credentials of a Cascade that is the source")
 	flags.BoolVar(&s.follow, "follow", false, "go on with the server's changes until interrupted")
 	flags.Uint32Var(&s.database, "database", 0, "the `number` of the source's database (default the URL's, or 0)")
 	flags.Var(&s.into, "into", "the `number` of the database of Cascade that gets its keys")
@@ -79,7 +82,7 @@ func (s *redisSource) check(cmd *cobra.Command, args []string) error {
 	case s.ca+s.certificate != "" && !strings.HasPrefix(s.from, "rediss://"):
 		return errors.New("--from-ca and --from-cert need a URL that starts with rediss")
 	}
-	return nil
+	return s.checkCascade(cmd)
 }
 
 // options say how the keys reach the cluster.
@@ -96,13 +99,7 @@ func (s *redisSource) options(cmd *cobra.Command, target *clusterFlag, cluster *
 			return cluster.Commit(ctx, ops)
 		},
 		Dial: func(ctx context.Context) (*cascade.Client, error) {
-			seeds := target.seeds()
-			for _, node := range router.Layout().Nodes { // Those of the command line may have gone by now.
-				if !router.UsesGateways() {
-					seeds += "," + node.Addr
-				}
-			}
-			return cascade.Dial(ctx, seeds, cascade.Options{Credentials: target.credentials, Timeout: route.MaxWriteTimeout, Database: cascade.Database(s.into)})
+			return target.dialAgain(ctx, router, cascade.Database(s.into))
 		},
 		AskTime: cluster.AskTime,
 		Now:     func() shard.WallTime { return cmp.Or(router.TimeOfDay(0), clock.Wall()) },
@@ -122,6 +119,9 @@ func (s *redisSource) copy(cmd *cobra.Command, target *clusterFlag, cluster *bac
 	o, err := s.options(cmd, target, cluster)
 	if err != nil {
 		return "", err
+	}
+	if seeds, isCascade := s.cascadeSeeds(); isCascade {
+		return s.copyCascade(cmd, seeds, cluster, o)
 	}
 	if !s.live() {
 		return describeMigration(migrate.FromFile(ctx, s.from, o))

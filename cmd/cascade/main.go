@@ -71,7 +71,7 @@ Run "cascade dev" to start a cluster on this machine.`,
 		newStatusCommand(), newLocateCommand(), newTagCommand(), newTopCommand(), newVersionCommand(),
 		newDevCommand(), newControlCommand(), newNodeCommand(), newUpCommand(), newGatewayCommand(),
 		newInitCommand(), newTokenCommand(), newCertCommand(), newRecoverCommand(), newRebalanceCommand(), newOneRegionCommand(), newRegionsCommand(),
-		newHomesCommand(), newLevelCommand(), newWavesCommand(), newBackupCommand(), newRestoreCommand(), newExportCommand(), newImportCommand(),
+		newHomesCommand(), newLevelCommand(), newWavesCommand(), newBackupCommand(), newRestoreCommand(), newExportCommand(), newImportCommand(), newChangesCommand(),
 		newBenchCommand(), newVerifyCommand(),
 	)
 	explainArguments(root)

@@ -271,8 +271,8 @@ func (e Entry) Receipt() Receipt {
 	return receipt
 }
 
-// Date returns the time of day at which its primary took the entry, or zero before Level3. Only archives
-// and erasure use it. A LogTime cannot stand in for it, since that loses every pause and takeover.
+// Date returns the time of day at which its primary took the entry, or zero before Level3. Only archives,
+// feeds and erasure use it. A LogTime cannot stand in for it, since that loses every pause and takeover.
 func (e Entry) Date() WallTime {
 	r := e.body()
 	r.number()
@@ -280,6 +280,9 @@ func (e Entry) Date() WallTime {
 	date, _ := binary.Uvarint(request[min(len(request), len(RequestID{})):])
 	return WallTime(date)
 }
+
+// IsExpiry reports that the entry's changes are its primary's own, for lifetimes that have ended. A client's write has an outcome.
+func (e Entry) IsExpiry() bool { return len(e.Receipt().Outcome) == 0 }
 
 // Effects yields the entry's changes in order. They refer to the entry's bytes.
 func (e Entry) Effects() iter.Seq[Effect] {

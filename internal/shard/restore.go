@@ -15,6 +15,9 @@ func Reserved(key []byte) bool {
 	return bytes.HasPrefix(key, []byte(RestorePrefix)) && !InDatabase(key)
 }
 
+// IsRestores reports that an effect changes a restore's own key.
+func (e *Effect) IsRestores() bool { return e.Kind != DeleteTag && Reserved(e.Key) }
+
 // RestoreLock returns the key that reserves a shard for a restore's writes.
 func RestoreLock(id ID, shards int) []byte {
 	firstSlot := func(id ID) int { return (int(id)*MaxShards + shards - 1) / shards }

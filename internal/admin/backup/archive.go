@@ -71,11 +71,7 @@ func (c *Cluster) openArchive(ctx context.Context, store depot.Store) (*archive,
 	case !slices.Contains(names, archiveName):
 		return nil, fmt.Errorf("%s is not empty, and was not written with --follow; name a new folder", store)
 	}
-	a, err := readArchive(ctx, store)
-	if err == nil && a.Cluster != id {
-		return nil, fmt.Errorf("the archive in %s is of cluster %s, and this is cluster %s; name a new folder", store, a.Cluster, id)
-	}
-	return a, err
+	return c.ownArchive(ctx, store)
 }
 
 // unbroken numbers a shard's stretches of log that have no gap, from 1.

@@ -14,6 +14,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/cascade-kv/cascade/internal/net/feed"
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -21,12 +25,15 @@ import (
 
 // Cluster is the cluster that rows leave or enter.
 type Cluster struct {
-	router   *route.Router
-	progress io.Writer
-	shards   int
-	dial     func(context.Context, shard.NodeID) (net.Conn, error)
-	window   *window
-	time     timeOfDay
+	router     *route.Router
+	progress   io.Writer
+	shards     int
+	dial       func(context.Context, shard.NodeID) (net.Conn, error)
+	window     *window
+	time       timeOfDay
+	logs       *feed.Logs
+	lendings   *semaphore.Weighted // The calls of WithRows.
+	complaints rate.Sometimes
 
 	mu     sync.Mutex
 	failed map[shard.NodeID]time.Time // Donors to ask last, until then.
@@ -36,7 +43,16 @@ type Cluster struct {
 func New(router *route.Router, progress io.Writer) *Cluster {
 	c := &Cluster{router: router, shards: router.Layout().Shards(), progress: &lockedWriter{w: progress}, failed: map[shard.NodeID]time.Time{}}
 	c.dial, c.window = c.dialDonor, newWindow()
+	c.logs, c.complaints.Interval = feed.New(router, c.complain), complainEvery
+	c.lendings = semaphore.NewWeighted(int64(jobsFor(len(router.Layout().Groups))))
 	return c
+}
+
+// Logs returns those of the cluster's shards.
+func (c *Cluster) Logs() *feed.Logs { return c.logs }
+
+func (c *Cluster) complain(err error) {
+	c.complaints.Do(func() { fmt.Fprintf(c.progress, "%v; trying again\n", err) })
 }
 
 // Router returns the router that New took.

@@ -11,14 +11,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/cascade-kv/cascade/internal/admin/depot"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
-	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // FollowOptions says what an archiver does.
@@ -42,7 +40,6 @@ type Archiver struct {
 	timeFrom shard.ID
 
 	bases                    *semaphore.Weighted // Those that are being taken.
-	complaints               rate.Sometimes
 	ready                    sync.Once
 	keptDrafts, keptVersions sync.Once
 }
@@ -53,7 +50,7 @@ func (c *Cluster) Follow(ctx context.Context, store depot.Store, o FollowOptions
 	if err != nil {
 		return nil, err
 	}
-	a := &Archiver{Cluster: c, FollowOptions: o, unlock: unlock, complaints: rate.Sometimes{Interval: complainEvery}}
+	a := &Archiver{Cluster: c, FollowOptions: o, unlock: unlock}
 	if err := a.start(ctx, store); err != nil {
 		unlock()
 		return nil, err
@@ -63,8 +60,8 @@ func (c *Cluster) Follow(ctx context.Context, store depot.Store, o FollowOptions
 
 func (a *Archiver) start(ctx context.Context, store depot.Store) (err error) {
 	// A run that may not read the logs must not end the one that does.
-	if denied := a.router.Do(ctx, &wire.Request{Verb: wire.Follow, MaxAge: shard.MaxAge}, route.Plan{}).Err; denied != nil && isDenial(denied) {
-		return denied
+	if err := a.logs.CheckAccess(ctx); err != nil {
+		return err
 	}
 	if a.archive, err = a.openArchive(ctx, store); err != nil {
 		return err
@@ -140,10 +137,6 @@ func (a *Archiver) awaitTime(ctx context.Context) (shard.WallTime, error) {
 		a.complain(fmt.Errorf("ask for the time of day: %w", err))
 		a.timeFrom = rand.N(shard.ID(a.shards))
 	}
-}
-
-func (a *Archiver) complain(err error) {
-	a.complaints.Do(func() { fmt.Fprintf(a.progress, "%v; trying again\n", err) })
 }
 
 // Coverage is how much of the cluster an archive has in its store.

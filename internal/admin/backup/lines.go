@@ -37,13 +37,21 @@ func appendLine(dst []byte, row item) []byte {
 	if database := shard.DatabaseOf(row.Key); database != 0 {
 		dst = append(strconv.AppendInt(append(dst, `"database":`...), int64(database), 10), ',')
 	}
-	if dst = appendField(dst, "key", shard.NameOf(row.Key)); row.Type.IsCollection() {
-		dst = appendMembers(dst, row)
-	} else {
-		dst = appendField(append(dst, ','), "value", row.Value)
+	dst = appendField(dst, "key", shard.NameOf(row.Key))
+	return appendLineEnd(appendContents(dst, row), row.ExpiresAt)
+}
+
+// appendContents adds the fields that say what an item holds.
+func appendContents(dst []byte, row item) []byte {
+	if row.Type.IsCollection() {
+		return appendMembers(dst, row)
 	}
-	if row.ExpiresAt != 0 {
-		dst = strconv.AppendInt(append(dst, `,"expires_at_ms":`...), int64(row.ExpiresAt), 10)
+	return appendField(append(dst, ','), "value", row.Value)
+}
+
+func appendLineEnd(dst []byte, expiresAt shard.WallTime) []byte {
+	if expiresAt != 0 {
+		dst = strconv.AppendInt(append(dst, `,"expires_at_ms":`...), int64(expiresAt), 10)
 	}
 	return append(dst, "}\n"...)
 }

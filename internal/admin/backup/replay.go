@@ -63,11 +63,11 @@ func (s *source) gatherGroup(ctx context.Context, group placement.GroupID, open 
 		number = min(number, r.Segment)
 	}
 	for len(open) > 0 {
-		for _, segment := range s.download(ctx, group, number, min(segmentsAtOnce, end-number+1)) {
+		for _, segment := range s.archive.download(ctx, group, number, min(segmentsAtOnce, end-number+1)) {
 			if len(open) == 0 { // Damage after the moment does not matter.
 				break
 			}
-			if _, void := slices.BinarySearch(s.states[group].Void, number); void {
+			if s.states[group].isVoid(number) {
 				number++
 				continue
 			}
@@ -90,13 +90,13 @@ type downloaded struct {
 	err     error
 }
 
-func (s *source) download(ctx context.Context, group placement.GroupID, first, count segmentNumber) []downloaded {
+func (a *archive) download(ctx context.Context, group placement.GroupID, first, count segmentNumber) []downloaded {
 	segments := make([]downloaded, count)
 	var reads sync.WaitGroup
 	for i := range count {
 		reads.Go(func() {
 			d := &segments[i]
-			d.header, d.entries, d.err = s.archive.readSegment(ctx, group, first+i, withEntries)
+			d.header, d.entries, d.err = a.readSegment(ctx, group, first+i, withEntries)
 		})
 	}
 	reads.Wait()

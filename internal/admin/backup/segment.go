@@ -85,6 +85,11 @@ type header struct {
 	SHA256 string          `json:"sha256"` // Of the compressed entries.
 }
 
+func (h *header) isVoid(number segmentNumber) bool {
+	_, void := slices.BinarySearch(h.Void, number)
+	return void
+}
+
 // endLog says that a shard's log does not go on.
 func (h *header) endLog(id shard.ID) {
 	for i, b := range h.Catalog[id] {

@@ -6,10 +6,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 )
 
-// The times of an archiver. It is behind by at most markAge, pollEvery, segmentEvery and one upload.
+// The times of an archiver. It is behind by at most feed.MarkAge, pollEvery, segmentEvery and one upload.
 const (
-	// markAge is that of the read which says how far a shard has come. A smaller one would wake resting copies.
-	markAge      = time.Second
 	pollEvery    = time.Second
 	segmentEvery = 3 * time.Second
 	// maxLag is how far behind an archiver that calls itself ready may be.

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,19 +11,13 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/net/feed"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
-	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // maxReplayBytes of log bring a shard's next base forward, since a restore holds the changes since a base in memory.
 const maxReplayBytes = 512 << 20
-
-// gapError says why a shard's log does not go on from the archive's last entry.
-type gapError struct{ reason string }
-
-func (e gapError) Error() string { return e.reason }
 
 // tracker fetches one shard's bases and entries.
 type tracker struct {
@@ -44,17 +37,17 @@ func (t *tracker) run(ctx context.Context) error {
 	period -= rand.N(period / 4)
 	for ctx.Err() == nil {
 		err := t.poll(ctx, period)
-		switch gap, isGap := errors.AsType[gapError](err); {
+		switch gap, isGap := errors.AsType[*feed.GapError](err); {
 		case isGap:
 			t.abandonBase()
-			fmt.Fprintf(t.progress, "ALERT: the archive has a gap in shard %d after %s, as %v; taking a new base\n", t.id, timeText(t.endLog(t.id)), gap)
+			fmt.Fprintf(t.progress, "ALERT: the archive has a gap in shard %d after %s, as %v; taking a new base\n", t.id, timeText(t.endLog(t.id)), gap.Reason)
 			continue
 		case isDenial(err):
 			return err
 		case err != nil && ctx.Err() == nil:
 			t.complain(fmt.Errorf("archive shard %d: %w", t.id, err))
 		}
-		_ = clock.Sleep(ctx, time.Until(time.Now().Truncate(pollEvery).Add(pollEvery))) // In step, so that the shards share frames.
+		_ = feed.AwaitPoll(ctx, pollEvery)
 	}
 	return t.finish(ctx)
 }
@@ -82,7 +75,7 @@ func (t *tracker) poll(ctx context.Context, basePeriod time.Duration) error {
 	lost := t.lostFile(t.id)
 	switch due := t.now()-based >= millis(basePeriod) || end.Bytes >= maxReplayBytes; {
 	case lost != "":
-		return gapError{"the storage has lost " + lost}
+		return &feed.GapError{Shard: t.id, After: end.Last.Position, Reason: "the storage has lost " + lost}
 	case based == 0:
 		if err := t.takeBase(ctx, end.Log+1); err != nil {
 			return err
@@ -91,7 +84,7 @@ func (t *tracker) poll(ctx context.Context, basePeriod time.Duration) error {
 	case due && !t.isRebasing.Swap(true):
 		t.rebase(ctx, end.Log)
 	}
-	return t.catchUp(ctx, end, markAge)
+	return t.catchUp(ctx, end, feed.MarkAge)
 }
 
 func (t *tracker) rebase(ctx context.Context, log unbroken) {
@@ -139,53 +132,18 @@ func (t *tracker) takeBase(ctx context.Context, log unbroken) error {
 
 // catchUp fetches every entry that had been acknowledged an age ago.
 func (t *tracker) catchUp(ctx context.Context, end tail, age time.Duration) error {
-	asked := t.now()
-	mark := t.router.Do(ctx, &wire.Request{Verb: wire.Get, Shard: t.id, Keys: [][]byte{shard.RestoreLock(t.id, t.shards)}, MaxAge: age}, route.Plan{Timeout: attemptLife})
-	if mark.Err != nil {
-		return mark.Err
-	}
-	head := mark.Response.Position
-	if head.Generation() > end.Last.Position.Generation() {
-		return gapError{"a recovery with a loss, or a restore, has replaced its history"}
-	}
-	if head < end.Last.Position { // The copy may only be behind the one that gave the last entry.
-		if committed, err := t.committed(ctx, t.id); err != nil || committed < end.Last.Position {
-			return cmp.Or[error](err, gapError{"its log has gone back"})
+	asked, last := t.now(), end.Last
+	err := t.logs.CatchUp(ctx, t.id, &last, age, func(entries []shard.Entry) error {
+		var page []byte
+		latest := t.now() + millis(tolerableSkew)
+		for _, e := range entries {
+			page = datedEntry{Entry: e, shard: t.id, log: end.Log, date: end.take(e, latest)}.appendTo(page)
 		}
-	}
-	for end.Last.Position < head {
-		if err := t.fetchPage(ctx, &end); err != nil {
-			return err
-		}
-	}
-	end.Through = max(end.Through, asked-millis(age))
-	return t.extend(ctx, t.id, nil, end)
-}
-
-// fetchPage moves end over some entries.
-func (t *tracker) fetchPage(ctx context.Context, end *tail) error {
-	entries, err := t.entriesAfter(ctx, end.Last.Position)
+		return t.extend(ctx, t.id, page, end)
+	})
 	if err != nil {
 		return err
 	}
-	var page []byte
-	latest := t.now() + millis(tolerableSkew)
-	for _, e := range entries {
-		if !e.Follows(end.Last) {
-			return gapError{"another history has taken the place of its log"}
-		}
-		page = datedEntry{Entry: e, shard: t.id, log: end.Log, date: end.take(e, latest)}.appendTo(page)
-	}
-	return t.extend(ctx, t.id, page, *end)
-}
-
-func (t *tracker) entriesAfter(ctx context.Context, after shard.Position) ([]shard.Entry, error) {
-	result := t.router.Do(ctx, &wire.Request{Verb: wire.Follow, Shard: t.id, After: after, MaxAge: shard.MaxAge}, route.Plan{})
-	switch {
-	case result.Err == nil:
-		return result.Response.Entries, nil
-	case result.Err.Code == wire.Trimmed:
-		return nil, gapError{"no node's log reaches back that far"}
-	}
-	return nil, result.Err
+	end.Through = max(end.Through, asked-millis(age))
+	return t.extend(ctx, t.id, nil, end)
 }

@@ -35,9 +35,11 @@ func (d *digest) add(name, value []byte, score float64) {
 
 // expectation is a key as the source has it.
 type expectation struct {
-	key string
+	key      string
+	database shard.Database // If it is not zero, key is the stored one. Otherwise it is a name in the client's database.
 	digest
 	expiresAt shard.WallTime
+	after     shard.Position // The least at which to read it.
 }
 
 func expect(key *rdb.Key) expectation {
@@ -63,6 +65,19 @@ func (j *job) compare(ctx context.Context, source func(check func(expectation) e
 		return nil, err
 	}
 	defer client.Close()
+	if differing, err = j.readBack(ctx, client, source); err != nil {
+		return nil, err
+	}
+	var shards errgroup.Group
+	shards.SetLimit(checksInFlight)
+	for _, id := range j.generations.written() {
+		shards.Go(func() error { return j.checkGeneration(ctx, client, id) })
+	}
+	return differing, shards.Wait()
+}
+
+// readBack is compare through a given client. It does not look for accepted losses.
+func (j *job) readBack(ctx context.Context, client *cascade.Client, source func(check func(expectation) error) error) (differing []string, _ error) {
 	var mu sync.Mutex
 	readers, ctx := errgroup.WithContext(ctx)
 	expected := make(chan expectation, checksInFlight)
@@ -81,14 +96,6 @@ func (j *job) compare(ctx context.Context, source func(check func(expectation) e
 		})
 	}
 	readers.Go(func() error {
-		var shards errgroup.Group
-		shards.SetLimit(checksInFlight)
-		for _, id := range j.generations.written() {
-			shards.Go(func() error { return j.checkGeneration(ctx, client, id) })
-		}
-		return shards.Wait()
-	})
-	readers.Go(func() error {
 		defer close(expected)
 		return source(func(e expectation) error {
 			select {
@@ -98,7 +105,7 @@ func (j *job) compare(ctx context.Context, source func(check func(expectation) e
 			return ctx.Err()
 		})
 	})
-	err = readers.Wait()
+	err := readers.Wait()
 	return differing, err
 }
 
@@ -119,11 +126,15 @@ func (e expectation) metBy(ctx context.Context, client *cascade.Client, now func
 }
 
 func (e expectation) readFrom(ctx context.Context, client *cascade.Client) (got expectation, _ error) {
-	read := client.Type
-	if e.holds == shard.TypeString && e.members > 0 {
-		read = client.Get
+	session, name := client.Session, e.key
+	if e.database != 0 {
+		session, name = client.In(e.database), e.key[shard.DatabaseBytes:]
 	}
-	item, err := read(ctx, e.key)
+	read := session.Type
+	if e.holds == shard.TypeString && e.members > 0 {
+		read = session.Get
+	}
+	item, err := read(ctx, name, cascade.After(e.after))
 	if err != nil || !item.Exists() {
 		return got, err
 	}
@@ -134,7 +145,7 @@ func (e expectation) readFrom(ctx context.Context, client *cascade.Client) (got 
 		got.add(nil, item.Value, 0)
 		return got, nil
 	}
-	for m, err := range client.Members(ctx, e.key) {
+	for m, err := range session.Members(ctx, name) {
 		if err != nil {
 			return got, err
 		}

@@ -38,8 +38,10 @@ type target struct {
 	redis *redis.Client
 }
 
-func startTarget(t testing.TB) target {
-	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 4, GatewaysPerRegion: 1})
+func startTarget(t testing.TB) target { return startTargetOf(t, 4) }
+
+func startTargetOf(t testing.TB, shards int) target {
+	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: shards, GatewaysPerRegion: 1})
 	client := redis.NewClient(&redis.Options{
 		Addr: cluster.Gateways[0].RESP, ReadTimeout: time.Minute,
 		OnConnect: func(ctx context.Context, c *redis.Conn) error { return c.ReadWrite(ctx).Err() },

@@ -14,17 +14,23 @@ import (
 // generations are those in which the import has written each shard. An accepted loss starts a new one.
 type generations struct {
 	mu sync.Mutex
-	of map[shard.ID]shard.Generation
+	of map[shard.ID]shard.Position // The highest that it has seen.
 }
 
 func (g *generations) note(id shard.ID, at shard.Position) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if first, written := g.of[id]; written && first != at.Generation() {
+	if last, written := g.of[id]; written && last.Generation() != at.Generation() {
 		return fmt.Errorf("shard %d has begun a new generation, as after an accepted loss, and may lack imported keys; import again into an empty cluster", id)
 	}
-	g.of[id] = at.Generation()
+	g.of[id] = max(g.of[id], at)
 	return nil
+}
+
+func (g *generations) lastWrite(id shard.ID) shard.Position {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.of[id]
 }
 
 func (g *generations) written() []shard.ID {

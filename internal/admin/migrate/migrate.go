@@ -1,5 +1,5 @@
 // Package migrate copies the keys of a Redis or Valkey into Cascade: from an RDB file, or from a live
-// server, to which it is a replica. See journal/import-from-redis.md.
+// server, to which it is a replica. It also copies another Cascade. See journal/import-from-redis.md.
 package migrate
 
 import (
@@ -63,7 +63,7 @@ type job struct {
 
 func newJob(o Options, sources int) *job {
 	j := &job{Options: o, omissions: omissions{out: o.Keys, named: map[xxh3.Uint128]struct{}{}}}
-	j.generations.of = map[shard.ID]shard.Generation{}
+	j.generations.of = map[shard.ID]shard.Position{}
 	j.compared = newMeeting(sources)
 	j.loading.Store(int64(sources))
 	return j

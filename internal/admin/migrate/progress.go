@@ -40,11 +40,15 @@ func (l *lag) behind(applied offset) (offset, time.Duration) {
 
 // report prints a line now and then, until stop is called.
 func (j *job) report(followers []*follower) (stop func()) {
+	return j.reportBy(func() string { return j.describe(followers) })
+}
+
+func (j *job) reportBy(line func() string) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var reporting sync.WaitGroup
 	reporting.Go(func() {
 		for clock.Sleep(ctx, reportEvery) == nil {
-			fmt.Fprintln(j.Progress, j.describe(followers))
+			fmt.Fprintln(j.Progress, line())
 		}
 	})
 	return func() { cancel(); reporting.Wait() }
