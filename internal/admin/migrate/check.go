@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strconv"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -28,6 +29,9 @@ type digest struct {
 func (d *digest) add(name, value []byte, score float64) {
 	if score == 0 {
 		score = 0 // Redis too drops the sign of a zero in a small set.
+	}
+	if d.holds == shard.TypeList { // Its places differ from the source's, and its order does not.
+		name = strconv.AppendInt(nil, int64(d.members), 10)
 	}
 	d.members++
 	d.sum += xxh3.HashSeed(value, xxh3.HashSeed(name, math.Float64bits(score)))
