@@ -344,3 +344,8 @@ No host was marked then, and the cause was not traced. No write failed, and the 
 | Everything loses power, twice | Every shard was back about 10 and 8 s after the restart, but then paused for up to 5 s at a time. 99% were in time from 21 s. 30,000 and 33,000 failed. | 99% in time from 15 and 23 s |
 
 A loss of all power is no better than before. For 15 s after it the primary's region is full, and those pauses are not explained.
+
+## Question: what does a recovering primary spend its time on?
+
+The last run's samples show that the primary had half a core both in calm and after a loss of power. Yet it took 4,200 writes a second in calm, and only 2,400 for ten seconds after the restart.
+The logs do not say where the rest went, and one machine has neither the cold disks nor the packets. So this run profiles every node through a loss of all power, and through a crash that keeps the page cache.
