@@ -261,6 +261,35 @@ func TestNewWritesOnAFewLinksGoBeforeABacklogOnManyAtASlowPrimary(t *testing.T) 
 	}
 }
 
+// Much of a crowd stays with other followers for a while. Those links have credits to spare for their backlogs, while the
+// usual forwarders have too few for their new writes. The primary takes less than the load for 3 s, and then twice as much.
+func TestNewWritesGoBeforeTheBacklogsOfOtherLinks(t *testing.T) {
+	const load, outage, usualLinks = 4200, 11, 6
+	for _, hidden := range []time.Duration{0, 150 * ms} {
+		for _, usualShare := range []float64{1, 0.6, 0.3} {
+			m := newModel(60)
+			m.perStep, m.perWrite, m.hidden = 20*ms, 230*time.Microsecond, hidden
+			m.linkOf = func() *modelLink {
+				if m.random.Float64() < usualShare {
+					return m.links[m.random.IntN(usualLinks)]
+				}
+				return m.links[m.random.IntN(len(m.links))]
+			}
+			m.now = m.now.Add(outage * time.Second)
+			for i := range load * outage {
+				m.offer(m.linkOf(), time.Duration(i)*time.Second/load)
+			}
+			_, from := m.run(load, 3)
+			m.perWrite = 90 * time.Microsecond
+			_, to := m.run(load, 10)
+			m.run(0, 2)
+			if got := m.sum(from+3, to); got.inTime < got.offered*99/100 {
+				t.Errorf("with %v of the writes on the usual links, and %v of delay: %+v", usualShare, hidden, got)
+			}
+		}
+	}
+}
+
 // A collection of garbage stops a starved primary for about a second.
 func TestAStopInAFloodLeavesNoBacklog(t *testing.T) {
 	m := newModel(6)

@@ -124,10 +124,15 @@ func (q *Queue) sheds(w waiter, now shard.Instant) bool {
 
 // noteGrowth begins a flood if the primary has worked as fast as it can for as long as the oldest write has waited.
 func (q *Queue) noteGrowth(now shard.Instant) {
-	old := func(line []waiter) bool { return len(line) > 0 && q.confirmedAt.Sub(line[0].since) > floodAfter }
-	if q.stands() && (old(q.busy) || old(q.quiet)) {
+	if q.stands() && q.hasPromptBefore(q.confirmedAt.Add(-floodAfter)) {
 		q.floodUntil = now.Add(floodLife)
 	}
+}
+
+// hasPromptBefore reports that a write which is not late has waited since before this moment.
+func (q *Queue) hasPromptBefore(moment shard.Instant) bool {
+	old := func(line []waiter) bool { return len(line) > 0 && line[0].since < moment }
+	return old(q.busy) || old(q.quiet)
 }
 
 func (q *Queue) flooded(now shard.Instant) bool {

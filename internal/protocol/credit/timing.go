@@ -5,6 +5,10 @@ import "time"
 const (
 	// keptQueue is how long a window lets its writes wait for their step, before the spare credits add to that.
 	keptQueue = 150 * time.Millisecond
+	// urgentQueue takes its place while an outage's backlog lasts, on a link whose new writes have waited for creditWait.
+	// That is longer than the time between two frames. With 600 ms, the new writes themselves came too late.
+	urgentQueue = 3 * keptQueue
+	creditWait  = 40 * time.Millisecond
 	// A link is slow for slowFor after one of its writes has waited for slowQueue. The queue stands once
 	// such writes have been confirmed for standsAfter, with no more than standingGap of quicker ones between them.
 	slowQueue   = keptQueue / 2

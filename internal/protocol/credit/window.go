@@ -188,7 +188,7 @@ func (q *Queue) Confirmed(t Ticket, now shard.Instant) {
 	}
 	size := w.earned + float64(w.granted.Spare) - 0.5 // On average, a fraction of a credit is of no use.
 	// Over one round trip, this makes earned the whole window times the kept delay over the true one.
-	gain := max(min(float64(w.unqueued()+keptQueue)/float64(took), mostGrowth)-w.earned/size, -mostLost)
+	gain := max(min(float64(w.unqueued()+q.acceptedQueue(now))/float64(took), mostGrowth)-w.earned/size, -mostLost)
 	if gain > 0 && t.needed || gain < 0 && (w.stands() || q.flooded(now)) {
 		w.earned = max(w.earned+gain, 0)
 	}
@@ -197,6 +197,15 @@ func (q *Queue) Confirmed(t Ticket, now shard.Instant) {
 	if w.inFlight() > 0 {
 		w.owedSince = now
 	}
+}
+
+// acceptedQueue is the wait for a step at which the link's window stops growing. After an outage, other links fill the
+// primary's queue with their backlogs. A link whose new writes wait accepts a longer one, which closes the others' windows.
+func (q *Queue) acceptedQueue(now shard.Instant) time.Duration {
+	if now < q.backlogUntil && q.hasPromptBefore(now.Add(-creditWait)) {
+		return urgentQueue
+	}
+	return keptQueue
 }
 
 // Returned takes a refusal that concerns one write, or that names another primary. It earns nothing.
