@@ -265,14 +265,15 @@ func (r *Router) affordable(c *call, p *peer, now shard.Instant) *peer {
 	return p
 }
 
-// chooseOpen is choose, among the healthy nodes that need no dial. Only a copy that is stale sends a read to a member.
+// chooseOpen is choose, among the healthy nodes that need no dial. Only a stale copy of a small group sends a read to a member.
+// After an outage the members serve first, and a large group's reads would take the time that they need for its writes.
 func (r *Router) chooseOpen(c *call, now shard.Instant) *peer {
-	least := member
-	if c.waiting() == 0 && c.last != nil && c.last.Code == wire.Stale {
+	g, least := r.readersOf(c.shard, now), member
+	if len(g.order) <= smallGroup && c.waiting() == 0 && c.last != nil && c.last.Code == wire.Stale {
 		least = newcomer
 	}
 	unfit := func(p *peer) bool { return p.conn == nil || !p.conn.greeted || r.reluctance(p, now) >= least }
-	return r.choose(&group{order: slices.DeleteFunc(slices.Clone(r.readersOf(c.shard, now).order), unfit)}, c.attempts, now)
+	return r.choose(&group{order: slices.DeleteFunc(slices.Clone(g.order), unfit)}, c.attempts, now)
 }
 
 // awaits reports that p has neither refused c nor failed.

@@ -1,0 +1,43 @@
+// Go 1.26 can crash if timers of virtual time fire on several threads under the race detector.
+// See journal/fair-runs.md.
+//go:build !race
+
+package route
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/lab/memnet"
+	"github.com/cascade-kv/cascade/internal/wire"
+)
+
+// After an outage the members have proofs first, and many clients have dialled them in search of a way for their writes.
+func TestReadsOfALargeGroupWaitForItsFollowersToHaveProofs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := new(memnet.Network)
+		f := newFakeClusterOn(t, smallGroup+3, network.Listen, network.Connect)
+		r := f.dial(t, Options{})
+		if err := r.Do(t.Context(), get("k"), Plan{Node: "n0"}).Err; err != nil {
+			t.Fatal(err)
+		}
+		for _, n := range f.nodes[3:] {
+			n.behave(refusing(wire.Stale))
+			time.AfterFunc(3*time.Second, n.heal)
+		}
+		done, before := make(waiter, 300), f.nodes[0].reads.Load()
+		for range cap(done) {
+			r.Submit(get("k"), Plan{Timeout: patient}, done)
+			time.Sleep(10 * time.Millisecond)
+		}
+		for range cap(done) {
+			if result := <-done; result.Err != nil {
+				t.Fatal(result.Err)
+			}
+		}
+		if reads := f.nodes[0].reads.Load() - before; reads > 0 {
+			t.Errorf("the primary got %d reads", reads)
+		}
+	})
+}
