@@ -60,6 +60,8 @@ type disk struct {
 
 	verifyBytes int64    // See Options.VerifyBytes.
 	unverified  []string // The files that Open left for scrub.
+	newestBytes int64    // See Store.CacheNewestFiles.
+	newest      []string // The files that it reads.
 
 	compactAt int32
 	depth     atomic.Int32 // Uncompacted flushes, as of the last flush.
@@ -84,6 +86,7 @@ type disk struct {
 func newDisk(opts Options, lock *pebble.Lock) *disk {
 	d := &disk{fs: opts.FS, dir: opts.Dir, lock: lock, wedged: make(chan struct{}), holders: map[io.Closer]struct{}{}}
 	d.compactAt, d.verifyBytes = drawCompactAt(), cmp.Or(opts.VerifyBytes, DefaultVerifyBytes)
+	d.newestBytes = opts.Memory
 	d.gaps = make(chan keySpan, 1)
 	d.residency.budget, d.waiting = opts.share(indexShare), opts.Waiting
 	d.opts = &pebble.Options{

@@ -69,6 +69,20 @@ func TestCheckingTheFilesSparesThePageCache(t *testing.T) {
 	}
 }
 
+func TestTheNewestFilesAreCachedUpToTheMemory(t *testing.T) {
+	const storedBytes = evictedRows * 2000
+	for memory, wanted := range map[int64]bool{DefaultMemory: true, MinMemory: false} {
+		dir := evictedStore(t)
+		s, err := Open(Options{Dir: dir, Memory: memory})
+		check(t, err)
+		s.CacheNewestFiles()
+		check(t, s.Close())
+		if cached := cachedPages(t, dir) * os.Getpagesize(); (cached >= storedBytes) != wanted {
+			t.Errorf("with %d bytes of memory, %d of %d are cached", memory, cached, storedBytes)
+		}
+	}
+}
+
 func TestAReadThatMayNotWaitAsksForItsBlocks(t *testing.T) {
 	if !readsCached {
 		t.Skip("this build cannot read without waiting")

@@ -37,13 +37,16 @@ func (d *disk) verifyFiles() error {
 	}
 	var verifying errgroup.Group
 	verifying.SetLimit(verifiers)
-	seen, budget := map[string]bool{}, d.verifyBytes
+	seen, budget, bytes := map[string]bool{}, d.verifyBytes, int64(0)
 	for _, table := range slices.Concat(levels...) {
 		name := table.BackingSSTNum.String() + sortedSuffix
 		if seen[name] {
 			continue // An excise leaves several tables on one file.
 		}
 		seen[name] = true
+		if bytes += int64(table.Size); bytes <= d.newestBytes {
+			d.newest = append(d.newest, name)
+		}
 		whole := int64(table.Size) <= budget
 		if whole {
 			budget -= int64(table.Size)

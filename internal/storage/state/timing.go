@@ -58,6 +58,6 @@ const (
 
 // For scrub.go.
 const (
-	// scrubDelay leaves the disk to the log's replay and to a recovery first.
-	scrubDelay = 10 * time.Second
+	// scrubDelay leaves the disk to the replay of the log, a recovery and its backlog first.
+	scrubDelay = 20 * time.Second
 )
