@@ -349,3 +349,20 @@ A loss of all power is no better than before. For 15 s after it the primary's re
 
 The last run's samples show that the primary had half a core both in calm and after a loss of power. Yet it took 4,200 writes a second in calm, and only 2,400 for ten seconds after the restart.
 The logs do not say where the rest went, and one machine has neither the cold disks nor the packets. So this run profiles every node through a loss of all power, and through a crash that keeps the page cache.
+
+### The run
+
+Build 5d8da843, with 60,000 users. Writes were prompt 16 s after the loss of power, and 13 s after the crash. [The journal on recovery](recovering-under-load.md) has what the profiles showed, and three changes.
+
+## Question: do those changes bring a loss of all power within its target?
+
+Build 5d8da843 and the new one run in turn on the same machines, through two and three losses of all power.
+
+### The run
+
+They do. [The journal on recovery](recovering-under-load.md#figures) has the figures.
+
+## Question: is the whole first gate passed?
+
+The members' verdicts on each other have been replaced by one rule. With that, do a dead primary, a paused secondary and floods of up to ten times the capacity meet their targets, with no change of role in calm or in a flood?
+Independent recorders check the answers.
