@@ -89,13 +89,7 @@ func (l *Layout) noticeDeaths(facts Facts) {
 // releaseNodes takes out of their groups the nodes that can be done without, and
 // out of the layout those that are being removed and have freed their copies.
 func (l *Layout) releaseNodes(facts Facts) {
-	l.Nodes = slices.DeleteFunc(l.Nodes, func(n Node) bool {
-		if l.States[n.ID] != Removing || l.GroupOf(n.ID) != NoGroup || !facts.Empty(n.ID) && facts.Silence(n.ID) < absentAfter {
-			return false
-		}
-		l.States[n.ID] = Removed
-		return true
-	})
+	l.reviewRemovals(facts)
 	for i, g := range l.EachGroup {
 		if !g.Closing && !slices.ContainsFunc(g.Nodes, l.outgoing) {
 			continue

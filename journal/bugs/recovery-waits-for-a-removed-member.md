@@ -1,13 +1,19 @@
-# A recovery can wait for a member that was removed
+# A recovery waited for a member that was removed
 
-Status: open.
+Status: fixed.
 
-**Found by** one of about 160,000 new seeds of the simulator: `go test ./internal/lab/sim -run TestRandomExcuses -sim.seed 2010693572`.
+**Found by** one of about 160,000 new seeds of `TestRandomExcuses`.
 
-**How it shows.** Both members of a sync set of two have restarted, and one of them has been removed from the cluster. The other waits for its answer, and the shard takes no writes. No write is lost.
+**How it showed.** Both members of a sync set of two had restarted, and one of them had been removed from the cluster. The other waited for its answer, although it ran. No write was lost.
 
-**Cause.** It is not known. The removed node runs and answers pings, but the member that waits never repeats its inquiry. `reviewRecovery` is the place to start. The run excuses silent followers at once, which may or may not matter.
+**Cause.** The planner lets a node go once the shard is said to take writes without it. That word can be out of date, and the sync set then lists a node that the layout lacks. Every node drops the frames of a node that is not in its layout, so that member was silent for good.
+The first guess was that `reviewRecovery` never repeated its inquiry. It did not, but only because a repeat waits for a pong, and the pongs were dropped too.
 
-**Way out.** `cascade recover` should end the wait, which has not been tried.
+**Fix.** A node that is being removed stays in the layout while some sync set is known to list it. A removed one that turns out to be listed is being removed again, and so is admitted.
 
-**Test.** `TestARemovedMemberThatRunsHoldsUpNoRecovery` replays that seed.
+| Option | Why it was not taken |
+|---|---|
+| A recovery does not wait for a removed member. | Only that member can show that the other's disk has gone back, and `cascade remove` accepts no loss. |
+| Nodes hear whoever a config lists. | Only the layout has that node's address. |
+
+**Test.** `TestARemovedNodeIsHeardWhileASyncSetListsIt`.
