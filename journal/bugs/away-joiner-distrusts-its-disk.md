@@ -12,6 +12,6 @@ Status: fixed.
 
 **A wrong guess.** The seed still failed after that fix. The node was thought to have got its commits after the step, and the simulator's operator was allowed to end the wait whenever the node itself said so.
 The trace shows the last commit half a second before the step. The node had been fed it as a follower, and noted its log only when it asked for a sync, which a follower does not. It now does so in every step that changes the copy.
-The operator now goes by the simulator's own record of the log at the absence, so that seed fails without this. Commits that do come after the step are [an open bug](member-fed-after-an-absence.md).
+The operator now goes by the simulator's own record of the log at the absence, so that seed fails without this. Commits that do come after the step have [a page of their own](member-fed-after-an-absence.md).
 
 **Tests.** `TestAJoinerThatWasAwayRecoversBesideTwoDamagedDisks` and `TestAFollowerThatWasAwayRecoversWithWhatItWasFedBefore`.

@@ -44,20 +44,42 @@ func TestAFollowerThatWasAwayRecoversWithWhatItWasFedBefore(t *testing.T) {
 	`)
 }
 
-// Only an accepted loss ends the wait, although c has every commit.
+// The others' logs reach the epoch that lists c, which began after its absence.
 func TestAMemberThatWasFedAfterAnAbsenceRecoversItsShard(t *testing.T) {
-	tellOfWait(t, knownbug.Always(t, "member-fed-after-an-absence", unmetClaim), followerThatCannotJoin+`
-		drop a,b c Append Proof
-		was-away c
-		put k=v                  => confirmed
-		advance 100ms
-	`+joinsAndIsLeftAlone, "within 20s writable=yes generation=0", `
+	tell(t, followerThatIsFedAfterAnAbsence+joinsAndIsLeftAlone+`
+		within 20s writable=yes generation=0
+		get primary k 0s         => v
+	`)
+}
+
+// No log reaches that epoch, so c may have forgotten commits that the damaged ones have lost.
+func TestAMemberThatWasFedAfterAnAbsenceWaitsIfNoLogIsFromAfterIt(t *testing.T) {
+	tellOfWait(t, knownbug.Limit(t, "member-fed-after-an-absence", unmetClaim), followerThatIsFedAfterAnAbsence+`
+		store parks
+		drop a,b c Proof
+		within 10s parked=yes
+		cut c a,b
+		put other=v              => pending
+		advance 10ms
+		crash a b
+		lose-boots a b
+		store up
+		mend
+		start a b
+	`, "within 20s writable=yes generation=0", `
 		advance 20s
 		rescue                   => promoted
 		within 10s writable=yes
 		get primary k 0s         => v
 	`)
 }
+
+const followerThatIsFedAfterAnAbsence = followerThatCannotJoin + `
+	drop a,b c Append Proof
+	was-away c
+	put k=v                  => confirmed
+	advance 100ms
+`
 
 const followerThatCannotJoin = `
 	cluster nodes=3

@@ -88,6 +88,9 @@ func (s *Set) onAbsenceReport(from *peer.Peer, m *wire.Report) {
 		r.at = old.at
 	}
 	a.reports[from.ID] = r
+	if s.followsAbsence(m.Last) { // A recovery would go on from that log, so what this copy was fed hides no loss (S9).
+		s.testimonies.found = s.copy.Last()
+	}
 	silent := func(x shard.Member) bool { return x != s.host.Self && a.reports[x.Node].at == 0 }
 	ahead := func(x shard.Member) bool {
 		last := a.reports[x.Node].Last

@@ -19,7 +19,7 @@ const Unconfirmed = "its machine was away, and it waits for the control store or
 type confirmation struct {
 	awayAt    shard.Instant // Of the absence that it is about.
 	since     shard.Instant
-	confirmed bool
+	confirmed shard.Epoch   // Of the config that was the last at some time since then, or zero.
 	askedAt   shard.Instant // When it last asked the store.
 	vouches   shard.Vouches // As the store has answered.
 	canvass   question
@@ -31,7 +31,14 @@ func (s *Set) awayAt() shard.Instant { return s.host.AwayAt[s.host.Self.Boot] }
 // unconfirmed reports that this run was away, and that nothing since has shown its config to be the last.
 func (s *Set) unconfirmed() bool {
 	at, c := s.awayAt(), &s.confirmation
-	return at != 0 && at > s.copy.Anchor() && (c.awayAt != at || !c.confirmed)
+	return at != 0 && at > s.copy.Anchor() && (c.awayAt != at || c.confirmed == 0)
+}
+
+// followsAbsence reports that an entry was logged after this run's last absence, since its epoch is later than the config
+// that was the last then. A log with that entry has every commit that the run may have acknowledged and forgotten.
+func (s *Set) followsAbsence(entry shard.Point) bool {
+	c := &s.confirmation
+	return c.awayAt == s.awayAt() && c.confirmed != 0 && entry.Epoch > c.confirmed
 }
 
 // Withholds reports that a member may answer no round.
@@ -99,7 +106,7 @@ func (s *Set) confirmByWitnesses() {
 }
 
 func (s *Set) confirm() {
-	s.confirmation.confirmed, s.confirmation.awaited = true, nil
+	s.confirmation.confirmed, s.confirmation.awaited = s.copy.Config().Epoch, nil
 	s.EndDoubts()
 }
 
