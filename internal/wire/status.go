@@ -144,4 +144,6 @@ type Past struct {
 	Unbroken shard.BootID `json:"unbroken,string,omitempty"`
 	// Broken says that it cannot show that its disk has not gone back since its last proof (S10).
 	Broken bool `json:"broken,omitempty"`
+	// Witnesses are those of the copy's config, if it has read them. No layout shows which nodes were excused then.
+	Witnesses []shard.NodeID `json:"witnesses,omitempty"`
 }

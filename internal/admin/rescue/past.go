@@ -112,17 +112,21 @@ func (e evidence) unheardFollowers(blind []shard.NodeID) []shard.NodeID {
 			count.Members++
 		}
 	}
-	holders := e.basis().Holders(e.id)
-	for _, node := range holders {
-		switch c := e.Copy(node, e.id); {
-		case slices.Contains(shard.Nodes(members), node):
-		case slices.Contains(blind, node):
-			count.Followers++
-		case c != nil && c.Past != nil && c.Past.Broken:
-			count.Followers, rebooted = count.Followers+1, true
+	mayHideASwap := func(witnesses []shard.NodeID) bool {
+		count, rebooted := count, rebooted
+		for _, node := range witnesses {
+			switch c := e.Copy(node, e.id); {
+			case slices.Contains(shard.Nodes(members), node):
+			case slices.Contains(blind, node):
+				count.Followers++
+			case c != nil && c.Past != nil && c.Past.Broken:
+				count.Followers, rebooted = count.Followers+1, true
+			}
 		}
+		return (rebooted || 2*len(e.forgetful()) > len(members)) && count.MayHideASwap(len(members), witnesses)
 	}
-	if !rebooted && 2*len(e.forgetful()) <= len(members) || !count.MayHideASwap(len(members), holders) {
+	stored := e.storedWitnesses()
+	if !mayHideASwap(e.basis().Holders(e.id)) && (stored == nil || !mayHideASwap(stored)) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(blind), func(node shard.NodeID) bool { return e.Copy(node, e.id) != nil })
@@ -194,6 +198,31 @@ func (e evidence) settled(blind []shard.NodeID) bool {
 		return false
 	}
 	shown := func(node shard.NodeID) bool { return e.Copy(node, e.id) != nil && !slices.Contains(blind, node) }
-	return e.memberRanOn() && !syncset.CouldWitness(blind, e.basis().Holders(e.id)) &&
+	return e.memberRanOn() && !e.couldWitness(blind) &&
 		!slices.ContainsFunc(e.lastSeated(), func(node shard.NodeID) bool { return !shown(node) })
+}
+
+// storedWitnesses returns the witnesses of the latest config, or nil if no copy has read them.
+func (e evidence) storedWitnesses() []shard.NodeID {
+	latest := e.latestEpoch()
+	for _, c := range e.copies {
+		if c.Config.Epoch == latest && c.Past != nil && len(c.Past.Witnesses) > 0 {
+			return c.Past.Witnesses
+		}
+	}
+	return nil
+}
+
+// couldWitness reports that the blind nodes are enough to have witnessed a swap of the latest config (S10).
+// Its witnesses may be far fewer than the holders, and a witness that the layout has dropped was not asked.
+func (e evidence) couldWitness(blind []shard.NodeID) bool {
+	witnesses := e.storedWitnesses()
+	if witnesses == nil {
+		return syncset.CouldWitness(blind, e.basis().Holders(e.id))
+	}
+	accountedFor := func(node shard.NodeID) bool {
+		asked := e.planned(node) && slices.Contains(e.Keepers(e.id), node)
+		return !slices.Contains(blind, node) && (asked || e.Layout.GivenUp(node))
+	}
+	return syncset.CouldWitness(slices.DeleteFunc(slices.Clone(witnesses), accountedFor), witnesses)
 }

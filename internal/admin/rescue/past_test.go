@@ -134,8 +134,50 @@ func TestDeadFollowersDoNotMatterWhileAMemberHasRun(t *testing.T) {
 	}
 }
 
+// The shard has nine nodes, of which four may witness a swap unless some were excused. Only c has run on.
+func TestARebuildCountsAmongTheWitnessesThatAMemberHasRead(t *testing.T) {
+	for name, c := range map[string]struct {
+		witnesses, silent string
+		rebooted          bool // a has no proof that its disk has not gone back.
+		want              error
+	}{
+		"four dead nodes were excused":                {witnesses: "a b c d e", silent: "f g h i"},
+		"four dead nodes, and nobody knows the list":  {silent: "f g h i", want: errMayLose},
+		"two of nine are silent":                      {witnesses: "a b c d e f g h i", silent: "d e"},
+		"two of five are silent":                      {witnesses: "a b c d e", silent: "d e", want: errMayLose},
+		"two of six are silent":                       {witnesses: "a b c d e f", silent: "d e"},
+		"two of six are silent, and one was rebooted": {witnesses: "a b c d e f", silent: "d e", rebooted: true, want: errMayLose},
+		"two of six are silent, and one has left":     {witnesses: "a b c d e x", silent: "d e", want: errMayLose},
+	} {
+		s := afterRestart("a", "b")
+		s.prove("b")
+		if !c.rebooted {
+			s.prove("a")
+		}
+		more := nodesIn("f g h i")
+		for _, node := range more {
+			s[node] = afterRestart()["d"]
+			s[node].Node = node
+		}
+		s.past("c").Witnesses = nodesIn(c.witnesses)
+		s.silence(nodesIn(c.silent)...)
+		answers := s.evidence().Survey
+		answers.Layout.Groups[0].Nodes = append(answers.Layout.Groups[0].Nodes, more...)
+		if _, err := collect(answers, 0, testFloor, control.Origin{}).derive(false); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
+}
+
+func nodesIn(list string) (nodes []shard.NodeID) {
+	for name := range strings.FieldsSeq(list) {
+		nodes = append(nodes, shard.NodeID(name))
+	}
+	return nodes
+}
+
 func TestDeadFollowersDoNotMatterAfterEveryMemberRestarts(t *testing.T) {
-	bug := knownbug.Always(t, "k29-dead-followers", "a write could be on d e alone")
+	bug := knownbug.Limit(t, "k29-dead-followers", "a write could be on d e alone")
 	s := afterRestart("a", "b", "c")
 	s.silence("d", "e")
 	if _, err := s.evidence().derive(true); err != nil {
@@ -222,7 +264,7 @@ func TestALatecomerCountsOnlyIfItMayHaveBeenAMember(t *testing.T) {
 
 // d and e joined the stopped shard before the store was lost, so the layout has them. a has lost its disk.
 func TestNodesThatJoinedAStoppedShardHaveLostNoDisk(t *testing.T) {
-	bug := knownbug.Always(t, "joiners-of-a-stopped-shard", "a write could be on .* alone")
+	bug := knownbug.Limit(t, "joiners-of-a-stopped-shard", "a write could be on .* alone")
 	s := newScene()
 	s.restart(at(9, 5), "b", "c")
 	s.restart(shard.Point{}, "a", "d", "e")

@@ -17,6 +17,7 @@ func (n *node) wipe() {
 
 func (n *node) backUp() {
 	n.disk.backup, n.disk.notedAtBackup = n.disk.clone(), slices.Clone(n.disk.noted)
+	n.oldLayout = n.layout
 	if n.process != nil {
 		n.backedUpAt = n.process.now()
 	}

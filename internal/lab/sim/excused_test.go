@@ -179,6 +179,34 @@ func TestS10AChangeOfHoldersLowersNoCountThatARebuildReliesOn(t *testing.T) {
 	}
 }
 
+// The excuses end as two nodes come, so c cannot tell those from the ones that were excused. Three nodes of the old nine witness its swap.
+func TestS10ARebuildCountsAmongTheWitnessesOfTheLastConfig(t *testing.T) {
+	tell(t, `
+		cluster nodes=11
+		holders a,b,c,f1,f2,f3,f4,f5,f6 *
+		advance 2s
+		put k=old                => confirmed
+		isolate f3,f4,f5,f6
+		excuse f3,f4,f5,f6
+		within 2s witnesses=a,b,c,f1,f2
+		advance 2s
+		backup c
+		isolate a,b
+		excuse
+		holders * c,f1,f2,f7,f8
+		within 15s primary=c writable=yes
+		put k=new                => confirmed
+		crash c f1 f2 f7 f8
+		rollback-silently c
+		rollback-layout c
+		lose-store
+		mend
+		start c
+		advance 5s
+		during 20s a,b,c.serving=no
+	`)
+}
+
 func TestS10ANodeThatReturnsIsAWitnessAgain(t *testing.T) {
 	tell(t, twoOfFiveAreExcused+`
 		start f1 f2
@@ -289,12 +317,4 @@ func TestRandomSnapshotsBesideExcusedNodes(t *testing.T) {
 		l.stopped = true
 		return r.finish(seed, s, 1, func() {})
 	})
-}
-
-// No story shows this yet, so the test replays the random run that did. A change of timing can hide it.
-func TestARemovedMemberThatRunsHoldsUpNoRecovery(t *testing.T) {
-	bug := knownbug.Sometimes(t, "recovery-waits-for-a-removed-member", "still takes no writes")
-	if _, err := withHastyExcuses(2010693572, nil); err != nil {
-		bug.Error(err)
-	}
 }

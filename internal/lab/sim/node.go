@@ -23,6 +23,7 @@ type node struct {
 	dark       bool              // It has no power, so nothing refuses a connection.
 	stopped    []*clock          // Those of its runs that were ever frozen.
 	backedUpAt shard.Instant     // By the clock of the process that ran then.
+	oldLayout  *placement.Layout // The one that it had then.
 	firstBoot  shard.BootID
 	wallSkew   time.Duration
 	signs      signs

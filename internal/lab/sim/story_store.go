@@ -49,6 +49,12 @@ func (s *story) resetStore([]string) {
 	s.store.reset()
 }
 
+// loseStore is the command `lose-store`. The store loses all, and an operator keeps trying to rebuild it with no loss.
+func (s *story) loseStore([]string) {
+	s.newRebuilder().forgetsLayout = true
+	s.store.lost = true
+}
+
 // drain is the command `drain NODE SUCCESSOR`. It does the planner's part too.
 func (s *story) drain(args []string) {
 	old, next := s.named(args[0])[0].ID, s.named(args[1])[0].ID

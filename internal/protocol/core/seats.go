@@ -67,7 +67,9 @@ func (c *Core) past(u *unit) *wire.Past {
 	if u.copy.Config().Epoch >= c.host.Floor {
 		return nil
 	}
-	past := &wire.Past{Seats: c.seatsOf(u), Intent: c.host.Witness.Intent(u.copy.ID), Broken: !u.set.Unbroken()}
+	past := &wire.Past{
+		Seats: c.seatsOf(u), Intent: c.host.Witness.Intent(u.copy.ID), Broken: !u.set.Unbroken(), Witnesses: u.set.StoredWitnesses(),
+	}
 	for _, seat := range past.Seats.Last {
 		if seat.Node == c.host.Self.Node && c.host.Witness.Whole(seat.Boot) && u.set.Sure() {
 			past.Unbroken = seat.Boot
