@@ -11,7 +11,7 @@ A swap whose witnesses answer but do not save it has a problem of its own, for w
 
 `recover` recognises a wait by the text before its advice, so it still understands nodes of the last release.
 
-**What stays.** A rebuild still asks for the flag beside [two dead followers](bugs/k29-dead-followers.md), [new copies](bugs/new-copies-count-as-lost-disks.md) and [nodes that joined a stopped shard](bugs/joiners-of-a-stopped-shard.md). For each, a second run leaves the same folders and has lost writes, because an earlier accepted loss promoted those nodes.
+**What stays.** A rebuild still asks for the flag beside [two dead followers](bugs/k29-dead-followers.md), [new copies](bugs/new-copies-count-as-lost-disks.md) and [nodes that joined a stopped shard](bugs/joiners-of-a-stopped-shard.md). For each, a second run leaves the same folders and has lost writes, because an earlier accepted loss promoted those nodes. So the advice is right, and [the guarantees state these limits](../docs/guarantees.md#when-a-loss-must-be-accepted-for-nothing).
 
 | Option | Why it was not taken |
 |---|---|

@@ -24,9 +24,26 @@ In a group of five, a rule could ask for a fourth witness. Then no member could 
 **With nodes that have run on, the counts only trade places.** Of five nodes in three regions, one region with two is lost. P5 requires that a lone member and two followers go on, since that region may have had two members. So those three can witness a swap by themselves.
 Now let the lost region have the two followers, and let that member reboot with a control member. The same three are blind, and the store has restarted. A count under which they cannot hide a swap is one under which the loss of the other region stops the shard. [Rounding the half up](bugs/most-nodes-are-not-enough.md) was built earlier, and failed six stories for that reason.
 
-In a group of nine, the same event leaves four blind, which is just half. Rounding up would spare that group, and would make a lone member need five nodes. It was not built.
-
 So the counts stay. What can change is who is counted, and what is assumed.
+
+### A reboot after the loss of a region
+
+The wait is forced in a group of nine too, as long as half of the witnesses, rounded down, may go on. The release promises that.
+
+- In run 1 a region with three followers is lost. The member c reboots with one of the two control members that are left, so the store restarts. The five others have run on.
+- In run 2 those five are only cut off. c and that region are four of nine, in two regions and with most of the store. They take the shard over and confirm a write. Then that region loses power, and c and its control member are restored.
+
+The five and c have the same bytes in both, and hear the same silence. So a rule either waits in run 1, or stops the four of run 2. `TestOneRebootAfterTheLossOfARegionStopsNoGroupOfNine` and `TestS10FiveOfNineWaitForARegionThatWentOnWithARestoredMember` play both.
+The same holds wherever a region and one node make half, which with three even regions is up to eleven nodes, and thirteen. The wait ends with the region's first minute, and a follower's reboot never causes it.
+
+Unlike in a group of five, the other choice would not break P5 for the loss of one region. Two forms of it were weighed, and neither was built.
+
+| A lone member needs | It spares | It stops |
+|---|---|---|
+| Half, rounded up | Groups of nine, eleven and thirteen | A lone member with just four of nine, and so on |
+| Half, and not all the others in one region | Groups of six or more | A lone member that has only one other region left |
+
+Each takes back a failover that the release makes, to spare one minute. A recovery could also rely on the higher count only for a config from which no node of that release can have swapped, and nothing on a config says so once it is settled.
 
 ## Excusing a silent node
 
@@ -38,7 +55,7 @@ So the counts stay. What can change is who is counted, and what is assumed.
 2. A swap from that config needs most of its members, or half of W. X counts for neither. A recovery counts the blind ones among the same W, so the two still meet.
 3. X can become a member only as a joiner, whom the intent names. It can become a witness only by an intent that has the new list. A recovery that finds either intent waits for X.
 4. So X's silence hides a write only if every node that saved that intent, and every node that saw a later epoch, has gone back with the store. To make those many, such a swap waits up to 1 s for all the followers in W, or in a large group for more than a recovery can do without.
-5. A rebuild of the store does not know W. It takes fewer than half of the holders for too few to have witnessed a swap. So half of W counts only if it makes half of the holders, with the excused nodes that answer. The holders may have changed since the rebuild's layout, so it must also make half of W with the nodes that are still excused. No swap then has fewer witnesses than before, unless excused nodes have left the layout.
+5. A rebuild of the store counts among W if a node that answers has read it. Otherwise it takes fewer than half of the holders for too few to have witnessed a swap. So half of W counts only if it makes half of the holders, with the excused nodes that answer. The holders may have changed since the rebuild's layout, so it must also make half of W with the nodes that are still excused. No swap then has fewer witnesses than before, unless the excused nodes have left the layout, or have returned as the holders changed.
 6. A wrong mark costs no safety, since steps 1 to 5 do not ask whether X is silent. `TestRandomExcuses` marks any nodes at random.
 
 **What it costs.**
@@ -55,7 +72,7 @@ So the counts stay. What can change is who is counted, and what is assumed.
 | Excuse after 5 s, or at once when a region is lost | Not built. It would shorten the exposure after a lost region. But regions that lose power in turn would then meet the second cost, and every rolling restart would store configs. |
 | Half of W is enough for a swap | A lone member could go on after an autoscaler. But the rebuild would trust a count that no longer holds. |
 
-A second reading found two gaps. Step 4 took only a longer list for a return, and so missed a node that came back as another was excused. Step 5 counted among today's holders alone, so three of nine could witness a swap once one had been removed or two added.
+A second reading found two gaps. Step 4 took only a longer list for a return, and so missed a node that came back as another was excused. Step 5 counted among today's holders alone, so three of nine could witness a swap once one had been removed or two added. A third found that the fix [forgets the nodes that return](bugs/rebuild-miscounts-excused-witnesses.md), and so the rebuild now asks for W.
 
 **A wrong guess.** I first let every swap name the layout's witnesses. Under one seed of a hundred, a member recovered with a saved layout from before the mark. Its own intent named the dead nodes as the next witnesses, and all three members waited for them for good. Keeping the list in the recovery alone was not enough, since the swap that brings the other members back did the same. Now no repair adds witnesses.
 
@@ -103,4 +120,4 @@ These are runs of `cascade verify events` on three processors, which up to five 
 
 Two of these stops were only late: the one with the setting, and the autoscaler's. In both, the control store took over 10 s to start on the starved processors, and `status` showed every shard writable just after the 20 s, with no node started. The last full run with the setting had three clusters at a time, no stop in 42 trials, and no wait over 10.3 s.
 
-A reboot at once after the loss of a region still stops groups of five and nine by default, as the argument above says it must. No trial lost a write.
+A reboot at once after the loss of a region still stops groups of five and nine by default, as [it must](#a-reboot-after-the-loss-of-a-region). No trial lost a write.

@@ -1,6 +1,6 @@
 # Nodes that joined a stopped shard count as lost disks in a rebuild
 
-Status: open.
+Status: a limit, which [the guarantees state](../../docs/guarantees.md#when-a-loss-must-be-accepted-for-nothing).
 
 **Found by** the fix for [nodes that join during a rebuild](new-nodes-in-a-rebuild.md), by reading.
 
@@ -14,4 +14,4 @@ Every folder is then as in the first run, so going on unasked would drop those w
 
 A second reader checked this argument, and found no gap. In the second run the writes are gone with or without the flag. It keeps `recover` from calling that no loss, and makes it skip the generations that those nodes may have used.
 
-**Test.** `TestNodesThatJoinedAStoppedShardHaveLostNoDisk` is expected to fail.
+**Test.** `TestNodesThatJoinedAStoppedShardHaveLostNoDisk` is expected to fail. `TestARebuildDoesNotPassOverTheLostDisksOfTwoThatWentOnAlone` plays the promotion and the lost disks.

@@ -1,6 +1,6 @@
 # Two dead followers make a rebuild ask for `--accept-loss`
 
-Status: open.
+Status: a limit, which [the guarantees state](../../docs/guarantees.md#when-a-loss-must-be-accepted-for-nothing).
 
 The journal admitted it. Once a member had restarted, a rebuild of the control store could not tell who had been in the sync set, and any two silent nodes might have been.
 
@@ -18,4 +18,4 @@ A second reader checked this argument against the code. It holds as long as an a
 
 The need for three disks does not end it. The operator who promotes two followers can remove the stopped members too, and that layout is lost with the store and those two.
 
-`TestDeadFollowersDoNotMatterAfterEveryMemberRestarts` is expected to fail.
+`TestDeadFollowersDoNotMatterAfterEveryMemberRestarts` is expected to fail. `TestARebuildWaitsForTwoFollowersThatWentOnAlone` plays the run with the promotion.

@@ -1,6 +1,6 @@
 # A node that has just been given a shard can count as a lost disk
 
-Status: open.
+Status: a limit, which [the guarantees state](../../docs/guarantees.md#when-a-loss-must-be-accepted-for-nothing).
 
 **Found by** the tester of the operator's tools, in random runs that wiped a node when the power and the control store were lost.
 
@@ -26,5 +26,13 @@ The flag then promotes the longest log, so it loses nothing if every node runs a
 **What is fixed.** From feature level 4, a folder lists the shards that it has freed. For every other shard it counts as one that has freed nothing, as a new node's does. That closes the first and fourth gaps after moves and merges of other shards. `TestNewCopiesCountOnNodesThatHaveFreedOnlyOtherShards` and `TestAFolderListsItsFreedShardsOnlyIfItKnowsThemAll` show it.
 
 They stay open for a node that gets back a shard which it once freed, or that freed any before level 4. I meant to record the layout that took the shard, and to trust the node under any later one. That is unsafe: a move can be called off and begun again while the node hears only of its first start, and a rebuild from the layout between would take its refilled copy for complete.
+
+**The folders cannot settle those either.** Take that called-off move. The members hear that it is off, and stop. The two nodes have heard only of its start, and an accepted loss promotes them. They confirm writes, the move begins again, and they free their copies on a proof from the new group.
+Only then does the layout between reach them, and they open empty copies. The power, the store and the new group are lost. The folders that answer are those of two nodes that have just got the shard back, and the writes are in none of them.
+
+| Option | Why it was not built |
+|---|---|
+| Record the commit at which a copy was freed, and count the copy once some log reaches that | A surplus copy can reach it, and still lack what the new group wrote later. The record would have to name that group too, and the two forced gaps would keep the advice in any case. |
+| Count such copies once `--no-other-nodes` is given, which is false in that run | An operator knows of accepted losses, and not where the planner has moved a shard. Today a wrong word about a move [drops nothing](stale-layout-refills-freed-copies.md). |
 
 **Test.** `TestNodesWithNewCopiesHaveLostNoDisk` is expected to fail.

@@ -14,7 +14,7 @@ Status: a limit, for a dead node's first minute and in a group of three. After t
 | The same, and skip their epochs | Not built. A gap as wide as a rebuild's would outrun their swaps. But the write after a removal is still lost, and the higher epoch would then overwrite its last copy. |
 | Three witnesses for a lone member's swap | Not built. Two surviving hosts of four or five would then serve no reads, and would need an accepted loss to write again. |
 
-A group of six does not wait here. Nor does one whose control store keeps its majority, since the member is then replaced first.
+A group of six does not wait here, unless [a whole region is down](../what-a-recovery-waits-for.md#a-reboot-after-the-loss-of-a-region). Nor does one whose control store keeps its majority, since the member is then replaced first.
 
 **Not narrowed** by [the check-in of control members](../check-in-before-voting.md), since the store has no majority meanwhile.
 

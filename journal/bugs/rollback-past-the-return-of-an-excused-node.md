@@ -13,6 +13,9 @@ Release `6e8a7280` waited for that node. A node that was added after the snapsho
 | An excused node never becomes a member again without an operator. | Every machine that is down for over a minute needs an operator, and so does a region that comes back. |
 | The write is lost. | This is the present rule. |
 
+A second reader checked this, and looked for a rule between the last two rows. None keeps every write that the release kept, since the node need not even become a member: it is enough that it is fed a commit, which all others then forget.
+One rule would save the test's run. It lets an excused node become a member only after a swap that *all* members have witnessed, so that a loss needs three restored disks. But a shard that has lost a member could then not use the node that an operator has just started, and would take no writes. It was not built.
+
 **How narrow it is.** Before such a node becomes a member or a witness, the proposer waits for up to 1 s until every follower among the witnesses has saved its intent. A group of ten or more waits for one more than a recovery can do without. Any one of those that is not restored makes the recovery wait, and so does any node that has seen the later epoch. A wait with no limit would stop failovers beside a dead follower, and would not help if that one is restored too.
 
 When the returned node comes back, it holds another history, and [saves its log](../../docs/storage.md#overwritten-writes) before that is replaced.

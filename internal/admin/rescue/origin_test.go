@@ -57,7 +57,7 @@ func TestNewCopiesCountOnNodesThatHaveFreedOnlyOtherShards(t *testing.T) {
 
 // d and e have their own disks, and have just been given the shard. No layout shows them arriving any more.
 func TestNodesWithNewCopiesHaveLostNoDisk(t *testing.T) {
-	bug := knownbug.Always(t, "new-copies-count-as-lost-disks", "a write could be on d e alone")
+	bug := knownbug.Limit(t, "new-copies-count-as-lost-disks", "a write could be on d e alone")
 	for name, change := range map[string]func(scene, shard.NodeID){
 		"still empty":                     func(s scene, node shard.NodeID) { s[node].Copies[0].Last = shard.Point{} },
 		"filled after an earlier rebuild": func(s scene, node shard.NodeID) { s.past(node).Seats.Refilled = true },
