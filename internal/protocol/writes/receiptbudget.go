@@ -9,11 +9,19 @@ import (
 // DefaultReceiptBytes is the default bound on a node's memory of request ids.
 const DefaultReceiptBytes = 192 << 20
 
-// receiptLife is the longest that a receipt takes memory.
-const receiptLife = time.Duration(shard.RequestMemory+2*bucketSpan) * time.Millisecond
+// A receipt takes memory for at most lifeSpans of bucketSpan, which are its receiptLife.
+const (
+	lifeSpans   = int(shard.RequestMemory/bucketSpan) + 2
+	receiptLife = time.Duration(lifeSpans) * time.Duration(bucketSpan) * time.Millisecond
+)
+
+// releases has the bytes that will be freed in each bucketSpan from now on.
+type releases [lifeSpans]int
 
 // receiptBudget bounds the memory of request ids and their replies, which only their senders can release early (W2).
-// Half of it is free. Past that, writes come no faster than would fill the other half in a receipt's life.
+// Writes may always come at the rate that would fill half of it in a receipt's life. They are held to that rate once
+// it would just fill what is left, counting what will be freed meanwhile. So a sudden flood is slowed when it has
+// taken half of the budget, while a steady load may use nearly all.
 //
 // A node cannot refuse what it applies as a secondary. So whatever its debt, the shards that it leads
 // share one member's part of that rate. Their writes slow down and never stop.
@@ -24,17 +32,32 @@ type receiptBudget struct {
 	added    int // Since the sets were last counted.
 	used     int
 
+	releases releases // Of the sets that have been counted in this tick.
+	free     int      // How much more than half may be used, thanks to the last tick's releases.
+
 	debt int              // What was added while it was tight, less the allowance of each tick since.
 	owed map[shard.ID]int // The part of that which each led shard has caused, less its shares.
 }
 
-func (b *receiptBudget) tight() bool { return b.used > b.bytes/2 }
+func (b *receiptBudget) tight() bool { return b.used > b.bytes/2+b.free }
 
 func (b *receiptBudget) allowance() int { return b.bytes / 2 / int(receiptLife/Tick) }
 
 func (b *receiptBudget) share() int { return max(1, b.allowance()/shard.FullSet/max(1, len(b.owed))) }
 
+// freedAhead returns how much less the budget holds at its fullest, at the slowed rate, than if nothing were freed.
+// That moment is the end of some span, if the span's own releases come only then.
+func (b *receiptBudget) freedAhead() int {
+	least, freed := b.bytes, 0
+	for span, bytes := range b.releases {
+		yetToCome := b.bytes / 2 / lifeSpans * (lifeSpans - 1 - span)
+		least, freed = min(least, freed+yetToCome), freed+bytes
+	}
+	return least
+}
+
 func (b *receiptBudget) tick() {
+	b.free, b.releases = b.freedAhead(), releases{}
 	b.used, b.counting, b.added = b.counting+b.resting+b.added, 0, 0
 	if b.debt = max(0, b.debt-b.allowance()); !b.tight() {
 		b.debt = 0
@@ -82,6 +105,7 @@ func (x *Index) keep(receipt shard.Receipt) {
 func (x *Index) Tick() {
 	if x.receipts != nil {
 		x.node.receipts.counting += x.receipts.age(x.host.Awake()) + x.reservedBytes
+		x.receipts.foresee(x.host.Awake(), &x.node.receipts.releases)
 	}
 }
 

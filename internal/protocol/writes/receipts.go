@@ -25,7 +25,9 @@ const (
 // each. Any other id is a run of its own, in about forty.
 type receipts struct {
 	buckets []bucket
-	addedAt shard.Instant
+	// When the last receipt was added, and its own time.
+	addedAt  shard.Instant
+	loggedAt shard.LogTime
 	// older has the ids that the buckets lack, until the whole index takes this one's place. See index.go.
 	older sieve
 	// lapses is for the receipts that hold data.
@@ -67,7 +69,7 @@ func (r *receipts) add(receipt shard.Receipt, now shard.Instant) int {
 	if receipt.Outcome.HoldsData() {
 		r.lapses.add(receipt.Time + shard.RequestMemory)
 	}
-	r.addedAt = now
+	r.addedAt, r.loggedAt = now, receipt.Time
 	b := r.bucketFor(receipt)
 	if mark, ok := receipt.Request.Mark(); ok {
 		defer r.noteMark(mark) // An empty bucket cannot be searched.
@@ -107,6 +109,7 @@ func (r *receipts) bucketFor(receipt shard.Receipt) *bucket {
 			return b
 		}
 		b.runs.trim()
+		b.records = slices.Clone(b.records)
 	}
 	r.forget(receipt.Time)
 	r.buckets = append(r.buckets, bucket{start: receipt.Time, first: receipt.Position})
@@ -115,7 +118,7 @@ func (r *receipts) bucketFor(receipt shard.Receipt) *bucket {
 
 func (r *receipts) forget(now shard.LogTime) {
 	before := len(r.buckets)
-	r.buckets = slices.DeleteFunc(r.buckets, func(b bucket) bool { return now > b.start+bucketSpan+shard.RequestMemory })
+	r.buckets = slices.DeleteFunc(r.buckets, func(b bucket) bool { return now > b.end() })
 	if len(r.buckets) == 0 {
 		r.unanswered = unanswered{}
 	} else if len(r.buckets) < before {
@@ -126,14 +129,33 @@ func (r *receipts) forget(now shard.LogTime) {
 // age drops what has grown old on a shard that takes no writes, whose log time
 // stands still. It returns the bytes that are left.
 func (r *receipts) age(now shard.Instant) (bytes int) {
-	if n := len(r.buckets); n > 0 {
-		r.forget(r.buckets[n-1].start + shard.LogTime(now.Sub(r.addedAt)/time.Millisecond))
+	if len(r.buckets) > 0 && r.logTime(now) > r.buckets[0].end() {
+		r.forget(r.logTime(now))
 	}
-	for _, b := range r.buckets {
-		bytes += b.runs.bytes() + cap(b.records) + len(b.watches)*openWatchBytes
+	for i := range r.buckets {
+		bytes += r.buckets[i].bytes()
 	}
 	return bytes + r.older.bytes() + r.unanswered.bytes
 }
+
+// foresee adds the buckets to the spans in which they will be dropped. It comes after age.
+func (r *receipts) foresee(now shard.Instant, to *releases) {
+	logTime := r.logTime(now)
+	for i := range r.buckets {
+		b := &r.buckets[i]
+		to[min(int((b.end()-logTime)/bucketSpan), lifeSpans-1)] += b.bytes()
+	}
+}
+
+// logTime goes on from the last receipt's by the node's clock.
+func (r *receipts) logTime(now shard.Instant) shard.LogTime {
+	return r.loggedAt + shard.LogTime(now.Sub(r.addedAt)/time.Millisecond)
+}
+
+// end returns the last time at which any of the bucket's receipts may be needed.
+func (b *bucket) end() shard.LogTime { return b.start + bucketSpan + shard.RequestMemory }
+
+func (b *bucket) bytes() int { return b.runs.bytes() + cap(b.records) + len(b.watches)*openWatchBytes }
 
 // find returns a request's position and outcome, or the zero Receipt.
 func (r *receipts) find(id shard.RequestID) shard.Receipt {

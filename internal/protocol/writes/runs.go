@@ -14,6 +14,7 @@ const (
 	slotIndexBits = 19
 	slotIndexMask = 1<<slotIndexBits - 1
 	slotBytes     = 4
+	fewestSlots   = 8
 	// maxRuns also bounds the step in which a table grows to a few milliseconds.
 	maxRuns = 3 << slotIndexBits / 4
 	// runBytes is about what a run takes, with its share of the slots.
@@ -23,7 +24,7 @@ const (
 // runTable finds runs by their keys, by linear probing. A Go map keeps its spare room
 // as whole entries, and takes nearly twice the memory.
 type runTable struct {
-	slots []uint32 // A power of two of them, at most three quarters in use.
+	slots []uint32 // At most three quarters are in use.
 	runs  []run
 }
 
@@ -36,10 +37,16 @@ func hashOf(key shard.RequestID) keyHash { return keyHash(maphash.Comparable(has
 
 func (h keyHash) tag() uint32 { return uint32(h) &^ slotIndexMask }
 
+// home returns the slot at which a search begins. It uses other bits than the tag.
+func (h keyHash) home(slots int) int { return int(uint64(h) >> 32 * uint64(slots) >> 32) }
+
 // slot returns the slot of a key, or the empty one where it belongs.
 func (t *runTable) slot(key shard.RequestID, hash keyHash) *uint32 {
-	for i := hash; ; i++ {
-		s := &t.slots[i&keyHash(len(t.slots)-1)]
+	for i := hash.home(len(t.slots)); ; i++ {
+		if i == len(t.slots) {
+			i = 0
+		}
+		s := &t.slots[i]
 		if *s == 0 || *s&^slotIndexMask == hash.tag() && t.runs[*s&slotIndexMask-1].key == key {
 			return s
 		}
@@ -57,7 +64,7 @@ func (t *runTable) get(key shard.RequestID, hash keyHash) (run, bool) {
 // put returns the run of a key, and whether there was one. The table must not be full.
 func (t *runTable) put(key shard.RequestID) (*run, bool) {
 	if 4*len(t.runs) >= 3*len(t.slots) {
-		t.grow()
+		t.resize(max(fewestSlots, 2*len(t.slots)))
 	}
 	hash := hashOf(key)
 	s := t.slot(key, hash)
@@ -69,9 +76,8 @@ func (t *runTable) put(key shard.RequestID) (*run, bool) {
 	return &t.runs[*s&slotIndexMask-1], found
 }
 
-func (t *runTable) grow() {
-	const fewestSlots = 8
-	t.slots = make([]uint32, max(fewestSlots, 2*len(t.slots)))
+func (t *runTable) resize(slots int) {
+	t.slots = make([]uint32, slots)
 	for i := range t.runs {
 		hash := hashOf(t.runs[i].key)
 		*t.slot(t.runs[i].key, hash) = hash.tag() | uint32(i+1)
@@ -81,6 +87,9 @@ func (t *runTable) grow() {
 func (t *runTable) full() bool { return len(t.runs) >= maxRuns }
 
 // trim gives up the room for more runs.
-func (t *runTable) trim() { t.runs = slices.Clone(t.runs) }
+func (t *runTable) trim() {
+	t.runs = slices.Clone(t.runs)
+	t.resize(len(t.runs)*4/3 + 1)
+}
 
 func (t *runTable) bytes() int { return len(t.slots)*slotBytes + cap(t.runs)*int(unsafe.Sizeof(run{})) }
