@@ -50,7 +50,7 @@ func appendChange(dst []byte, c *command.Change, it item) []byte {
 	if len(c.Removed) > 0 {
 		dst = append(dst, `,"removed":[`...)
 		for _, name := range c.Removed {
-			dst = append(appendField(append(dst, '{'), "name", name), "},"...)
+			dst = append(appendName(append(dst, '{'), c.Type, name), "},"...)
 		}
 		dst[len(dst)-1] = ']'
 	}

@@ -27,11 +27,7 @@ func appendMembers(dst []byte, it item) []byte {
 		if i > 0 {
 			dst = append(dst, ',')
 		}
-		if it.Type == shard.TypeList {
-			dst = append(append(dst, `{"place":`...), m.Name...)
-		} else {
-			dst = appendField(append(dst, '{'), "name", m.Name)
-		}
+		dst = appendName(append(dst, '{'), it.Type, m.Name)
 		switch it.Type {
 		case shard.TypeHash, shard.TypeList:
 			dst = appendField(append(dst, ','), "value", m.Value)
@@ -41,6 +37,14 @@ func appendMembers(dst []byte, it item) []byte {
 		dst = append(dst, '}')
 	}
 	return append(dst, ']')
+}
+
+// appendName adds the field that tells a collection's members apart.
+func appendName(dst []byte, of shard.Type, name []byte) []byte {
+	if of == shard.TypeList {
+		return append(append(dst, `"place":`...), name...)
+	}
+	return appendField(dst, "name", name)
 }
 
 // memberRecord is a member in a line.

@@ -22,6 +22,7 @@ var patiently = wait.Poll{Every: 100 * time.Millisecond, For: 2 * time.Minute}
 var typeUses = map[shard.Type][]string{
 	shard.TypeString:    {"APPEND K N", "SETRANGE K 1 x"},
 	shard.TypeHash:      {"HSET K N vN", "HSET K 1 other new 2", "HDEL K 2", "HINCRBY K count 3"},
+	shard.TypeList:      {"RPUSH K N", "LPUSH K new", "LREM K 1 2", "LINSERT K AFTER 3 mid", "LSET K 1 other", "RPOP K", "LPOP K", "LTRIM K 1 -1"},
 	shard.TypeSet:       {"SADD K N", "SADD K new", "SREM K 2", "SPOP K"},
 	shard.TypeSortedSet: {"ZADD K N N", "ZINCRBY K 0.5 1", "ZREM K 2", "ZADD K -inf new", "ZPOPMAX K"},
 }

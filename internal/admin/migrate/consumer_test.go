@@ -31,7 +31,7 @@ type changeLine struct {
 	Type      string
 	Continues bool
 	Members   []map[string]any
-	Removed   []struct{ Name string }
+	Removed   []map[string]any
 }
 
 func parseChanges(t testing.TB, text []byte) (lines []changeLine) {
@@ -90,10 +90,10 @@ func (s keyState) after(line changeLine) keyState {
 	}
 	s.kind, s.value, s.expiresAt = line.Type, line.Value, line.ExpiresAt
 	for _, m := range line.Removed {
-		delete(s.members, m.Name)
+		delete(s.members, fmt.Sprint(m["name"], m["place"]))
 	}
 	for _, m := range line.Members {
-		s.members[m["name"].(string)] = fmt.Sprint(m)
+		s.members[fmt.Sprint(m["name"], m["place"])] = fmt.Sprint(m)
 	}
 	return s
 }

@@ -58,6 +58,7 @@ var forms = map[string]string{
 	"lmpop":                     "REPEATS [ KEY ] left count COUNT",
 	"blmpop":                    "0 REPEATS [ KEY ] left count COUNT",
 	"cs.lput":                   "KEY [ COUNT VALUE ]",
+	"cs.ldel":                   "KEY [ COUNT ]",
 	"cs.lscan":                  "KEY 0 count COUNT",
 
 	"get strlen getdel incr decr type ttl pttl expiretime pexpiretime persist": "STRING",

@@ -319,6 +319,35 @@ func (l *list) put(place listPlace, value []byte) {
 	}
 }
 
+// delete removes any value at a place, and moves no other.
+func (l *list) delete(place listPlace) {
+	switch _, found := l.at(place); {
+	case !found:
+	case place == l.first || l.size == 1:
+		l.trim(forward, 1)
+	case place == l.last:
+		l.trim(backward, 1)
+	default:
+		if !l.large {
+			l.enlarge()
+		}
+		l.size--
+		l.changeElement(shard.DeleteElement, place, nil)
+	}
+}
+
+// tighten moves the bounds of a list that has changed to its outermost values, so that no later walk passes deleted ones.
+func (l *list) tighten() {
+	for _, d := range [...]direction{forward, backward} {
+		if l.changed && l.size > 0 && l.hasGaps() {
+			l.each(d, 0, 1, func(place listPlace, _ []byte) bool {
+				*l.end(d) = place
+				return false
+			})
+		}
+	}
+}
+
 // trim removes count values from an end, which the list has. Only save may follow if that is all of them.
 func (l *list) trim(d direction, count int) {
 	switch {
@@ -382,18 +411,11 @@ func (l *list) keep(from, count int) {
 // remove takes out up to most values that match, and goes in a direction.
 func (l *list) remove(d direction, most int, matches func([]byte) bool) (removed int) {
 	var places []listPlace
-	var nearest, farthest listPlace // Of the values that it has passed and kept.
-	kept := 0
 	l.each(d, 0, l.size, func(place listPlace, value []byte) bool {
 		if matches(value) {
 			places = append(places, place)
-			return len(places) < most
 		}
-		if kept == 0 {
-			nearest = place
-		}
-		kept, farthest = kept+1, place
-		return true
+		return len(places) < most
 	})
 	switch removed = len(places); {
 	case removed == 0 || removed == l.size:
@@ -407,12 +429,8 @@ func (l *list) remove(d direction, most int, matches func([]byte) bool) (removed
 		for _, place := range places {
 			l.changeElement(shard.DeleteElement, place, nil)
 		}
-		if kept == 0 {
-			nearest = places[removed-1] + d.step()
-		} else if kept+removed == l.size {
-			*l.end(!d) = farthest
-		}
-		*l.end(d), l.size = nearest, l.size-removed
+		l.size -= removed
+		l.tighten()
 	}
 	return removed
 }

@@ -353,20 +353,37 @@ func findValues(r *Runner) *wire.Refusal {
 	})
 }
 
+// parsePlaces takes every stride-th word, starting with the first.
+func parsePlaces(words [][]byte, stride int) (places []listPlace, _ *wire.Refusal) {
+	for i := 0; i < len(words); i += stride {
+		n, ok := ParseInteger(words[i])
+		if !ok || n < -MaxListPlace || n > MaxListPlace {
+			return nil, ErrNotInteger
+		}
+		places = append(places, listPlace(n))
+	}
+	return places, nil
+}
+
+// deleteValues takes places. With putValues, it lets a live copy of a cluster repeat a list's changes.
+func deleteValues(r *Runner, l *list) *wire.Refusal {
+	places, bad := parsePlaces(r.args, 1)
+	for i := 0; i < len(places) && l.size > 0 && r.visit(); i++ {
+		l.delete(places[i])
+	}
+	l.tighten()
+	r.out.count(l.size)
+	return bad
+}
+
 // putValues takes pairs of a place and a value, as ListMember has them. So restores and imports can store
 // the pieces of a list in any order, and any of them twice.
 func putValues(r *Runner, l *list) *wire.Refusal {
 	if len(r.args)%2 != 0 {
 		return ErrArity(r.command.Name)
 	}
-	places := make([]listPlace, len(r.args)/2)
-	for i := range places {
-		n, ok := ParseInteger(r.args[2*i])
-		if places[i] = listPlace(n); !ok || n < -MaxListPlace || n > MaxListPlace {
-			return ErrNotInteger
-		}
-	}
-	if bad := checkValues(r.args...); bad != nil {
+	places, bad := parsePlaces(r.args, 2)
+	if bad = cmp.Or(bad, checkValues(r.args...)); bad != nil {
 		return bad
 	}
 	for i := 0; i < len(places) && r.visit(); i++ {

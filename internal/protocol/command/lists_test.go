@@ -107,6 +107,21 @@ func (f listFeed) values() (values []string) {
 	return values
 }
 
+// repeat makes a list's changes to another key, as a live copy does.
+func (s *loggedShard) repeat(e shard.Entry, key string) {
+	for c := range Changes(e) {
+		if c.Whole || c.Kind == shard.Delete {
+			s.do("del %s", key)
+		}
+		if c.Removed != nil {
+			s.write(RemoveOp([]byte(key), c.Type, c.Removed))
+		}
+		if c.Members != nil {
+			s.write(AddOp([]byte(key), c.Type, c.Members))
+		}
+	}
+}
+
 // changeAtRandom runs a command on the list l, and does the same to its model.
 func changeAtRandom(s *loggedShard, random *rand.Rand, model []string, value string) []string {
 	side, i := random.IntN(2), random.IntN(len(model)+1)
@@ -148,9 +163,11 @@ func TestAListItsFeedAndItsRestoreAgreeWithASlice(t *testing.T) {
 		for step := range 300 {
 			value := fmt.Sprint(random.IntN(9), strings.Repeat("x", int(seed%3)*70))
 			model = changeAtRandom(s, random, model, value)
-			feed.apply(s.last)
+			entry := s.last
+			feed.apply(entry)
+			s.repeat(entry, "live")
 			from := random.IntN(len(model) + 1)
-			if !slices.Equal(feed.values(), model) || !slices.Equal(s.do("lrange l 0 -1"), model) ||
+			if !slices.Equal(feed.values(), model) || !slices.Equal(s.do("lrange l 0 -1"), model) || !slices.Equal(s.do("lrange live 0 -1"), model) ||
 				!slices.Equal(s.do("lrange l %d %d", from, from+2), model[from:min(from+3, len(model))]) {
 				t.Fatalf("seed %d, step %d: the list is %.3q, its feed %.3q, and its model %.3q", seed, step, s.do("lrange l 0 -1"), feed.values(), model)
 			}

@@ -184,6 +184,7 @@ var Commands = []Command{
 	{"lrem", 4, OneKey, shard.Level5, Writes | CountsChanges, action(removeValues)},
 	{"ltrim", 4, OneKey, shard.Level5, Writes, onListRange(keepValues)},
 	{"cs.lput", -4, OneKey, shard.Level5, Writes | Internal, onList(putValues)},
+	{"cs.ldel", -3, OneKey, shard.Level5, Writes | Internal, onList(deleteValues)},
 	{"cs.lscan", 5, OneKey, shard.Level5, Reads | Internal, onList(scanValues)},
 	{"llen", 2, OneKey, shard.Level5, Reads, onList(getLength)},
 	{"lindex", 3, OneKey, shard.Level5, Reads, onList(getValue)},
