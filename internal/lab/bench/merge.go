@@ -73,6 +73,7 @@ type merger struct {
 	first      *head
 	parts      map[string]bool
 	portion    float64
+	burst      Burst                    // With the rates that the generators added between them. Only some regions may have had one.
 	totals     map[time.Duration]*total // By From.
 	wrong      Wrong
 	unfinished []error
@@ -97,7 +98,7 @@ func newMerger(s Selection) *merger {
 	return &merger{Selection: s, parts: map[string]bool{}, totals: map[time.Duration]*total{}}
 }
 
-func (m *merger) inBurst(t *total) bool { return m.first.Setup.Options.Burst.overlaps(t.From, t.To) }
+func (m *merger) inBurst(t *total) bool { return m.burst.overlaps(t.From, t.To) }
 
 // merged gives a burst a report of its own, as if it were a stage.
 func (m *merger) merged() (*Merged, error) {
@@ -156,12 +157,26 @@ func (m *merger) admit(h *head) error {
 		return fmt.Errorf("repeats part %s", h.name())
 	}
 	m.parts[h.name()], m.portion = true, m.portion+h.Portion
+	return m.addBurst(h.Setup.Options.Burst, h.Portion)
+}
+
+func (m *merger) addBurst(b Burst, portion float64) error {
+	if !b.wanted() {
+		return nil
+	}
+	all := m.burst
+	if all.wanted() && (b.At != all.At || b.For != all.For || b.RESP != all.RESP) {
+		return fmt.Errorf("has another burst: %+v, and not %+v", b, all)
+	}
+	b.WriteRate, b.ReadRate = all.WriteRate+portion*b.WriteRate, all.ReadRate+portion*b.ReadRate
+	m.burst = b
 	return nil
 }
 
 // report sums up one stage's intervals.
 func (m *merger) report(totals []*total) *Report {
 	r := &Report{Setup: m.first.Setup, Wrong: m.wrong}
+	r.Options.Burst = m.burst
 	scale := m.first.Share.Stages[totals[0].Stage]
 	r.Options.WriteRate, r.Options.ReadRate = scale*r.Options.WriteRate, scale*r.Options.ReadRate
 	if r.InBurst = m.inBurst(totals[0]); r.InBurst {

@@ -35,9 +35,9 @@ func (h *head) name() string {
 func (h *head) run() string {
 	o, s := h.Setup.Options, h.Share
 	return fmt.Sprintf("cluster %s from %s, %s with %d keys, %.0f writes/s and %.0f reads/s times %v for %v each, by %v, hot shard %v, "+
-		"%d clients, %v pooled, that reconnect at %v, burst %+v, from home %v with %v away",
+		"%d clients, %v pooled, that reconnect at %v, from home %v with %v away",
 		h.Cluster, s.Start.UTC().Format(time.RFC3339Nano), o.Workload, o.Keys, o.WriteRate, o.ReadRate, s.Stages, o.Duration, s.Interval, s.HotShard,
-		o.Clients, o.Pooled, o.ReconnectAt, o.Burst, o.FromHome, o.AwayShare)
+		o.Clients, o.Pooled, o.ReconnectAt, o.FromHome, o.AwayShare)
 }
 
 // interval is what one generator saw of the requests that started in one stretch of time.
