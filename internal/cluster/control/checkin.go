@@ -41,12 +41,15 @@ const (
 	// etcd sends these two headers with each call between members, and so does a check-in.
 	storeHeader = "X-Etcd-Cluster-Id"
 	peerHeader  = "X-Peerurls"
+	// debtHeader has the caller's own debt, by which those that promise can share one Restart.
+	debtHeader = "Cascade-Debt"
 )
 
 // checkIn is the state of a member that waits to start.
 type checkIn struct {
 	store   types.ID
 	self    voter
+	debts   *debts
 	own     voterList     // From its folder, so it may be out of date.
 	changed chan struct{} // Signalled after each answer, and each new address.
 
@@ -71,7 +74,7 @@ func (m Member) checkIn(ctx context.Context, config *embed.Config, given *auth.C
 		return nil, nil //nolint:nilerr // etcd cannot read that log either, and says what to do about it.
 	}
 	self.ID = log.self
-	c := newCheckIn(log.store, self, own)
+	c := newCheckIn(log.store, self, own, owed)
 	c.learn(listedVoters(config).peers()...)
 	if err = c.run(ctx, m, config, given); err == nil {
 		err = log.abstainThrough(c.latestCommit().Term)
@@ -88,8 +91,8 @@ func (m Member) checkIn(ctx context.Context, config *embed.Config, given *auth.C
 	return new(c.latestCommit()), nil
 }
 
-func newCheckIn(store types.ID, self voter, own voterList) *checkIn {
-	c := &checkIn{store: store, self: self, own: own, newest: own, changed: make(chan struct{}, 1),
+func newCheckIn(store types.ID, self voter, own voterList, owed *debts) *checkIn {
+	c := &checkIn{store: store, self: self, debts: owed, own: own, newest: own, changed: make(chan struct{}, 1),
 		peers: map[string]error{}, answers: map[string]checkInAnswer{}}
 	c.learn(own.peers()...)
 	return c
@@ -103,7 +106,7 @@ func (c *checkIn) run(ctx context.Context, m Member, config *embed.Config, given
 	}
 	defer lobby.close()
 	lobby.client.Timeout += commitPatience
-	lobby.header = http.Header{storeHeader: {c.store.String()}, peerHeader: {config.AdvertisePeerUrls[0].String()}}
+	lobby.header = http.Header{storeHeader: {c.store.String()}, peerHeader: {config.AdvertisePeerUrls[0].String()}, debtHeader: {string(c.debts.own)}}
 
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -201,6 +204,7 @@ func (c *checkIn) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return
 	}
+	c.debts.learn([]debt{debtOf(request.Header)})
 	c.mu.Lock()
 	c.promised = true
 	c.mu.Unlock()

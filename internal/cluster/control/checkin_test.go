@@ -292,7 +292,7 @@ func TestWhichAnswersLetARestartedMemberVote(t *testing.T) {
 		"most commit, but it has promised":  {own: three, answers: answers{"2": commits(2, three), "3": commits(3, three)}, promised: true, votes: true},
 		"most commit, but few that it knew": {own: three, answers: answers{"3": commits(3, five), "4": commits(4, five), "5": commits(5, five)}, votes: true},
 	} {
-		in := newCheckIn(1, voter{ID: self, Peer: "1"}, c.own)
+		in := newCheckIn(1, voter{ID: self, Peer: "1"}, c.own, newDebts())
 		in.promised = c.promised
 		for peer, answer := range c.answers {
 			in.note(peer, answer, nil)

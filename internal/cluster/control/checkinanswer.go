@@ -1,7 +1,9 @@
 package control
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"net/http"
 
@@ -37,6 +39,9 @@ func (a checkInAnswer) send(w http.ResponseWriter) {
 	_ = json.NewEncoder(w).Encode(a) // A caller that gets no answer asks again.
 }
 
+// debtOf returns the debt that a promise to a caller takes on. A new one is as good, but needs a Restart of its own.
+func debtOf(header http.Header) debt { return debt(cmp.Or(header.Get(debtHeader), rand.Text())) }
+
 // refuseOtherStore answers a call that does not come from a member of this store, and reports whether it did.
 func refuseOtherStore(w http.ResponseWriter, request *http.Request, store types.ID) bool {
 	foreign := request.Header.Get(storeHeader) != store.String()
@@ -63,7 +68,7 @@ func (r *running) answerCheckIns(server *etcdserver.EtcdServer, etcd http.Handle
 			return
 		}
 		if answer.Commit == nil {
-			r.resumed.owe()
+			r.resumed.owe(debtOf(request.Header))
 		}
 		answer.List = votersOf(server.AppliedIndex(), server.Cluster().Members())
 		answer.send(w)

@@ -29,6 +29,17 @@ func (p *pool) await(ctx context.Context, t txn) (*clientv3.TxnResponse, error) 
 	return p.race(ctx, t, swapTimeout, hedgeDelay)
 }
 
+// awaitIfFew is for a read that a recovery waits for. It stays open through the election that follows a loss of power,
+// unless it is one of a whole fleet's.
+func (p *pool) awaitIfFew(ctx context.Context, t txn) (*clientv3.TxnResponse, error) {
+	if p.mayAwait() {
+		return p.await(ctx, t)
+	}
+	return p.queue(ctx, t)
+}
+
+func (p *pool) mayAwait() bool { return !p.frugal.Load() && p.strain.Load() == 0 }
+
 // ReadConfigs returns the configs that the store answers with, in order. A shard that has
 // none gets a config with epoch zero.
 func (c *Client) ReadConfigs(ctx context.Context, ids []shard.ID) ([]shard.Config, error) {
@@ -82,7 +93,7 @@ func (c *Client) readRecordsOnce(ctx context.Context, ids []shard.ID) ([]record,
 }
 
 func (c *Client) readConfigValues(ctx context.Context, ids []shard.ID) (map[shard.ID]shardValue, error) {
-	if !c.pool.frugal.Load() && c.pool.strain.Load() == 0 {
+	if c.pool.mayAwait() {
 		values, err := c.readShards(ctx, c.pool.await, configPrefix, ids)
 		if errors.Is(err, context.DeadlineExceeded) {
 			c.pool.strain.Store(maxStrain)

@@ -35,13 +35,17 @@ func (d debt) key() []byte { return []byte(paidPrefix + d) }
 
 // debts are those that this run of a member knows. It keeps the paid ones too, since another member's history may lack the payment.
 type debts struct {
+	// own is named at the start of the run, and counts once it is drawn, or another member has promised to pay it.
+	own debt
+
 	mu    sync.Mutex
 	known map[debt]bool
 }
 
-func newDebts() *debts { return &debts{known: map[debt]bool{}} }
+func newDebts() *debts { return &debts{own: debt(rand.Text()), known: map[debt]bool{}} }
 
-func (d *debts) draw() { d.learn([]debt{debt(rand.Text())}) }
+// draw makes this run's own debt count.
+func (d *debts) draw() { d.learn([]debt{d.own}) }
 
 func (d *debts) learn(more []debt) {
 	d.mu.Lock()
@@ -63,11 +67,11 @@ func (d *debts) all() []debt {
 	return slices.Collect(maps.Keys(d.known))
 }
 
-// unpaid goes by the entries that this member has applied. It finds none below shard.Level5.
-func (d *debts) unpaid(ctx context.Context, server *etcdserver.EtcdServer) ([]debt, error) {
+// unpaid goes by the entries that this member has applied. A history below shard.Level5 keeps no payments.
+func (d *debts) unpaid(ctx context.Context, server *etcdserver.EtcdServer) (unpaid []debt, keepsPayments bool, _ error) {
 	known := d.all()
 	if len(known) == 0 {
-		return nil, nil
+		return nil, false, nil
 	}
 	get := func(key []byte) *etcdserverpb.RequestOp {
 		return &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: &etcdserverpb.RangeRequest{Key: key, Serializable: true}}}
@@ -81,24 +85,23 @@ func (d *debts) unpaid(ctx context.Context, server *etcdserver.EtcdServer) ([]de
 		return found
 	})
 	if found == nil {
-		return nil, errNoRoll
+		return nil, false, errNoRoll
 	}
 	if needsOf(valueOf(found.Responses[0])) < shard.Level5 {
-		return nil, nil
+		return nil, false, nil
 	}
-	var unpaid []debt
 	for i, one := range known {
 		if entryOf(found.Responses[1+i]) == nil {
 			unpaid = append(unpaid, one)
 		}
 	}
-	return unpaid, nil
+	return unpaid, true, nil
 }
 
 // pay returns nil once this member's history has paid all debts. Members that pay at once record one Restart between them.
 func (d *debts) pay(ctx context.Context, server *etcdserver.EtcdServer) error {
 	for {
-		unpaid, err := d.unpaid(ctx, server)
+		unpaid, _, err := d.unpaid(ctx, server)
 		if err != nil || len(unpaid) == 0 {
 			return err
 		}
@@ -124,11 +127,16 @@ func (d *debts) whilePaid(ctx context.Context, server *etcdserver.EtcdServer, se
 	return answer, err
 }
 
-// recordRestart records one in any case, and pays the debts with it.
+// recordRestart returns nil once this member's history has a Restart from after each debt that it knows. Every node must
+// vouch again for each one, so members that start together share it. Below shard.Level5 each has to record its own.
 func (d *debts) recordRestart(ctx context.Context, server *etcdserver.EtcdServer) error {
-	unpaid, err := d.unpaid(ctx, server)
-	if err == nil {
-		_, err = server.Txn(ctx, newRestart(unpaid))
+	_, keepsPayments, err := d.unpaid(ctx, server)
+	switch {
+	case err != nil:
+	case keepsPayments:
+		err = d.pay(ctx, server)
+	default:
+		_, err = server.Txn(ctx, newRestart(nil))
 	}
 	return err
 }

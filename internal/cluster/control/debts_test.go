@@ -165,3 +165,24 @@ func TestADebtIsPaidOnlyOnceTheLevelAllows(t *testing.T) {
 		return nil
 	})
 }
+
+// Neither of the two has a quorum without the other, so each owes a restart. Every node would vouch again for a second one.
+func TestMembersThatStartTogetherRecordOneRestart(t *testing.T) {
+	t.Parallel()
+	s := newTrio(t)
+	c := s.dial(0)
+	join(t, c, 0, 3)
+	watch(t, c)(3)
+	s.awaitWhole()
+	s.stop(0, 1, 2)
+	s.start(0, 1)
+	first, second := s.lastRestart(0), s.lastRestart(1)
+	var found *etcdserverpb.RangeResponse
+	eventually(t, func() (err error) {
+		found, err = s.servers[0].Load().Range(t.Context(), &etcdserverpb.RangeRequest{Key: []byte(restartKey)})
+		return err
+	})
+	if !first.InQuestion() || first != second || found.Kvs[0].Version != 1 || s.paidDebts(0) != 2 {
+		t.Errorf("the members show the restarts %q and %q, of %d that have paid %d debts", first, second, found.Kvs[0].Version, s.paidDebts(0))
+	}
+}

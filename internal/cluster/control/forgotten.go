@@ -76,19 +76,19 @@ func pastRestartOf(at int64, found *etcdserverpb.RangeResponse) pastRestart {
 
 // contradicts reports that the store certainly has another history than the member that made these reads.
 func (c *Client) contradicts(ctx context.Context, store types.ID, theirs []pastRestart) bool {
-	now, err := c.pool.commit(ctx, currentRead)
-	if err != nil || len(theirs) == 0 || types.ID(now.Header.ClusterId) != store {
+	if len(theirs) == 0 {
 		return false
-	}
-	if now.Header.Revision < theirs[0].at {
-		return true
 	}
 	var reads txn
 	for _, past := range theirs {
 		reads.then = append(reads.then, clientv3.OpGet(restartKey, clientv3.WithRev(past.at)))
 	}
 	reply, err := c.pool.commit(ctx, reads)
-	return err == nil && !slices.EqualFunc(theirs, reply.Responses, func(past pastRestart, own *etcdserverpb.ResponseOp) bool {
+	if err != nil { // The store may not have come as far as those revisions.
+		now, err := c.pool.commit(ctx, currentRead)
+		return err == nil && types.ID(now.Header.ClusterId) == store && now.Header.Revision < theirs[0].at
+	}
+	return types.ID(reply.Header.ClusterId) == store && !slices.EqualFunc(theirs, reply.Responses, func(past pastRestart, own *etcdserverpb.ResponseOp) bool {
 		return past == pastRestartOf(past.at, own.GetResponseRange())
 	})
 }

@@ -203,7 +203,7 @@ func TestAMemberThatHasLostTimeRecordsARestart(t *testing.T) {
 }
 
 func TestAMemberWhoseWallClockIsPutForwardHasLostTime(t *testing.T) {
-	r := newResumption()
+	r := newResumption(newDebts())
 	if r.compare(time.Now().Round(0).Add(-time.Hour), time.Time{}) {
 		t.Error("a step back counted")
 	}

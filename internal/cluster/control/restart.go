@@ -101,6 +101,7 @@ func (t threshold) cross(ctx context.Context, server *etcdserver.EtcdServer, res
 				return same
 			}
 		}
+		owed.draw()
 		failure := owed.recordRestart(put, server)
 		if failure == nil {
 			close(t)
@@ -120,7 +121,7 @@ func (c *Client) WatchRestarts(ctx context.Context, seen func(Restart) error) {
 		default:
 		}
 		// Swaps keep losing until this read is through, so they may end only the watch.
-		from, err := c.catchUp(ctx, c.small, clientv3.OpGet(restartKey), found)
+		from, err := c.catchUp(ctx, c.awaited, clientv3.OpGet(restartKey), found)
 		if err != nil {
 			return
 		}

@@ -39,17 +39,19 @@ func (c steadyClock) at(t time.Time) time.Time { return c.began.Round(0).Add(t.S
 type resumption struct {
 	clock  steadyClock
 	server atomic.Pointer[etcdserver.EtcdServer]
+	debts  *debts
 	turn   chan struct{} // Held by the call that records a restart.
 
 	mu sync.Mutex
 	// How far it has been behind its own wall clock, and behind any caller, as of its last Restart.
 	behindWall, behindCallers time.Duration
 	resumes                   clock.Resumes
-	losses, recorded          int
+	losses, recorded          int // Promises count as losses too.
+	lastLostTime              int // The last of the losses that was no promise.
 }
 
-func newResumption() *resumption {
-	return &resumption{clock: steadyClock{began: time.Now()}, turn: make(chan struct{}, 1), resumes: clock.LastPresent().Resumes}
+func newResumption(owed *debts) *resumption {
+	return &resumption{clock: steadyClock{began: time.Now()}, debts: owed, turn: make(chan struct{}, 1), resumes: clock.LastPresent().Resumes}
 }
 
 // intercept serves no key and no greeting until every loss of time is recorded.
@@ -86,16 +88,19 @@ func (r *resumption) compare(wall, caller time.Time) bool {
 	if r.behindWall = min(r.behindWall, behindWall); behindWall > r.behindWall+maxLostTime || behindCaller > r.behindCallers+maxLostTime {
 		r.behindWall, r.behindCallers = behindWall, max(r.behindCallers, behindCaller)
 		r.losses++
+		r.lastLostTime = r.losses
 	}
 	if resumes := clock.LastPresent().Resumes; resumes != r.resumes {
 		r.resumes = resumes
 		r.losses++
+		r.lastLostTime = r.losses
 	}
 	return r.losses > r.recorded
 }
 
-// owe makes the member record a Restart before it serves another key or answers a roll call.
-func (r *resumption) owe() {
+// owe makes the member see to a Restart from after another one's start, before it serves a key or answers a roll call.
+func (r *resumption) owe(caller debt) {
+	r.debts.learn([]debt{caller})
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.losses++
@@ -110,7 +115,7 @@ func (r *resumption) record(ctx context.Context) error {
 		return ctx.Err()
 	}
 	r.mu.Lock()
-	losses, recorded := r.losses, r.recorded
+	losses, recorded, lostTime := r.losses, r.recorded, r.lastLostTime > r.recorded
 	r.mu.Unlock()
 	if losses == recorded {
 		return nil
@@ -119,7 +124,13 @@ func (r *resumption) record(ctx context.Context) error {
 	if server == nil {
 		return errNoRoll
 	}
-	if _, err := server.Txn(ctx, newRestart(nil)); err != nil {
+	var err error
+	if lostTime {
+		_, err = server.Txn(ctx, newRestart(nil))
+	} else {
+		err = r.debts.recordRestart(ctx, server)
+	}
+	if err != nil {
 		return err
 	}
 	r.mu.Lock()

@@ -6,7 +6,7 @@ import (
 )
 
 func TestAMemberWhoseHypervisorTellsOfAResumeHasRestarted(t *testing.T) {
-	r := newResumption()
+	r := newResumption(newDebts())
 	if r.compare(time.Now(), time.Time{}) {
 		t.Error("a member that ran on counted as restarted")
 	}

@@ -46,7 +46,13 @@ func (c *Client) small(ctx context.Context, op clientv3.Op) (*endpoint, *clientv
 	return c.pool.proven(), reply, err
 }
 
-// fetcher is bulk or small.
+// awaited is small for a value that a recovery waits for.
+func (c *Client) awaited(ctx context.Context, op clientv3.Op) (*endpoint, *clientv3.TxnResponse, error) {
+	reply, err := c.guard(ctx, c.pool.awaitIfFew, op)
+	return c.pool.proven(), reply, err
+}
+
+// fetcher is bulk, small or awaited.
 type fetcher func(context.Context, clientv3.Op) (*endpoint, *clientv3.TxnResponse, error)
 
 // follow passes what read finds to found, and then each later put to the watched

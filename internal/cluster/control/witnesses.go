@@ -47,7 +47,7 @@ func (e *witnessEncoder) put(config shard.Config, witnesses []shard.NodeID) clie
 // ReadWitnesses returns the last witnesses that were stored for each shard, in order. They
 // are of an older epoch than its config, or of none, if an earlier release stored that.
 func (c *Client) ReadWitnesses(ctx context.Context, ids []shard.ID) (all []shard.Witnesses, err error) {
-	values, err := c.readShards(ctx, c.pool.queue, witnessPrefix, ids)
+	values, err := c.readShards(ctx, c.pool.awaitIfFew, witnessPrefix, ids)
 	if err != nil {
 		return nil, err
 	}
