@@ -74,7 +74,7 @@ func (c *Core) open(id shard.ID) {
 		return
 	}
 	held := replica.Open(c.host, id)
-	u := &unit{copy: held, set: c.sets.New(held, c.seats[id].ProvenBy), branch: c.trees.New(held), surplus: !c.keeps(id), openedAt: c.host.Now}
+	u := &unit{copy: held, set: c.sets.New(held, c.seats[id]), branch: c.trees.New(held), surplus: !c.keeps(id), openedAt: c.host.Now}
 	held.OnApplied = u.set.Applied
 	c.noteIfRefilled(held)
 	c.seatsSettled = false

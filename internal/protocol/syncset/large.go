@@ -150,20 +150,7 @@ func (s *Set) expectedSurvivor() shard.NodeID {
 // leavesToMembers reports that a large cohort's shard cannot be recovered from here yet, whatever the followers
 // hold, because another member is away or goes first. So only the one that will propose asks the whole group.
 func (s *Set) leavesToMembers() bool {
-	r, config := s.recovery, s.copy.Config()
-	if !s.cohort.large() || r.widenedAt != 0 || s.recoveryTurnOver() {
-		return false
-	}
-	return slices.ContainsFunc(config.Members, func(m shard.Member) bool {
-		switch theirs := r.reports[m.Node]; {
-		case m.Node == s.host.Self.Node:
-			return false
-		case !s.answers(theirs):
-			return !s.provesWhole()
-		default:
-			return theirs.Last.Outranks(s.lastIn(config)) || theirs.Last == s.copy.Last() && s.goesFirst(m)
-		}
-	})
+	return s.cohort.large() && s.recovery.widenedAt == 0 && !s.recoveryTurnOver() && s.anotherMayGoFirst()
 }
 
 // owesFollowersTime reports that some follower has been asked late, and may yet show a commit that this disk lacks (S9).

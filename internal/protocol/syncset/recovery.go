@@ -119,6 +119,7 @@ func (s *Set) onReport(from *peer.Peer, m *wire.Report) {
 	s.onTailReport(from, m)
 	if s.recovery != nil && m.Epoch == s.copy.Config().Epoch {
 		if _, member := s.copy.Config().Listed(from.ID); member && s.recovery.reports[from.ID].at == 0 {
+			s.node.ReviewSoon()
 			s.cohort.lead.compare(from.ID, m.Last, s.host.Self.Node, s.copy.Last())
 			for _, third := range s.copy.Config().Members {
 				if r := s.recovery.reports[third.Node]; r.at != 0 {
@@ -148,7 +149,7 @@ func (s *Set) reviewRecovery() {
 		// While a survivor may answer, the followers need not be troubled.
 		asked := shard.Nodes(config.Members)
 		switch {
-		case r.asks == 0 || waits:
+		case r.asks == 0 && !s.allHaveRestarted(), waits:
 		case heldBack:
 			r.heldBack = true
 		default:
@@ -172,8 +173,12 @@ func (s *Set) reviewRecovery() {
 		r.obstacle = fmt.Sprintf("it restarted, and waits for %s to replace it", survivor)
 		return
 	}
-	if r.asks > 1 && !heldBack {
+	first := !s.anotherMayGoFirst()
+	if !heldBack && (first || r.asks > 1) {
 		s.scout()
+	}
+	if first {
+		s.canvassAhead()
 	}
 	if r.obstacle = s.obstacle(); r.obstacle != "" {
 		return
@@ -188,6 +193,32 @@ func (s *Set) reviewRecovery() {
 	others := slices.DeleteFunc(slices.Clone(config.Members), func(m shard.Member) bool { return m.Node == s.host.Self.Node })
 	s.cause = "no member survived, and this one restarted with the highest log"
 	s.propose(append([]shard.Member{s.host.Self}, others...))
+}
+
+// allHaveRestarted reports that each other member has been heard with a new boot, so that none can be a survivor.
+func (s *Set) allHaveRestarted() bool {
+	return !slices.ContainsFunc(s.copy.Config().Members, func(m shard.Member) bool {
+		if m.Node == s.host.Self.Node {
+			return false
+		}
+		p := s.host.Peers.Get(m.Node)
+		return p.Member() == m || !p.Answers(reportLife)
+	})
+}
+
+// anotherMayGoFirst reports that some member has the better claim to the shard, or is away and must be waited for.
+func (s *Set) anotherMayGoFirst() bool {
+	config := s.copy.Config()
+	return slices.ContainsFunc(config.Members, func(m shard.Member) bool {
+		switch theirs := s.recovery.reports[m.Node]; {
+		case m.Node == s.host.Self.Node:
+			return false
+		case !s.answers(theirs):
+			return !s.provesWhole()
+		default:
+			return theirs.Last.Outranks(s.lastIn(config)) || theirs.Last == s.copy.Last() && s.goesFirst(m)
+		}
+	})
 }
 
 // remembers reports that a follower has answered, and still holds all that it has testified to (S13).

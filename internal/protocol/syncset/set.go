@@ -44,8 +44,9 @@ type Set struct {
 	unnoticed bool // And as waiting to tell of a commit.
 	index     writes.Index
 
-	enlistment enlistment // As a secondary (S7).
-	regions    comparison
+	preparation preparation // Before its first config.
+	enlistment  enlistment  // As a secondary (S7).
+	regions     comparison
 
 	testimonies  testimonies // S10 and S13.
 	declaration  declaration
@@ -63,10 +64,11 @@ type Set struct {
 	cause      string         // Why this node last proposed itself.
 }
 
-// New returns the sync-set side of a copy. provenBy is that of its shard.Seats.
-func (n *Node) New(c *replica.Copy, provenBy shard.BootID) *Set {
-	s := &Set{node: n, host: n.host, copy: c, provenBy: provenBy, openedAt: n.host.Now, vouchedAt: n.host.Now, turn: turn{wholeAt: n.host.Now}}
+// New returns the sync-set side of a copy, given what an earlier run saved of it.
+func (n *Node) New(c *replica.Copy, seats shard.Seats) *Set {
+	s := &Set{node: n, host: n.host, copy: c, provenBy: seats.ProvenBy, openedAt: n.host.Now, vouchedAt: n.host.Now, turn: turn{wholeAt: n.host.Now}}
 	s.index = n.Writes.NewIndex(c, s.needsIndex)
+	s.preparation = newPreparation(seats, n.host.Self.Node)
 	s.loadIntent()
 	s.joinCohort()
 	return s
@@ -110,6 +112,7 @@ func (s *Set) Reconfigure() {
 	} else if !s.copy.IsMember() {
 		s.recovery = &recovery{reports: make(map[shard.NodeID]report)}
 	}
+	s.endPreparation()
 	if s.primary != nil {
 		s.primary.watermark = watermark{} // Other followers may have to show its commits now.
 		s.primary.reconfigure()
@@ -121,12 +124,15 @@ func (s *Set) Reconfigure() {
 // Tick runs the timers.
 func (s *Set) Tick() {
 	s.cohort.provenAt = max(s.cohort.provenAt, s.copy.Proven())
-	if s.copy.IsMember() && !s.copy.Frozen() {
+	switch {
+	case s.copy.IsMember() && !s.copy.Frozen():
 		s.wantIndex()
 		s.noteProgress()
 		s.compare()
 		s.keepReserves()
-	} else {
+	case s.prepares():
+		s.prepare()
+	default:
 		s.standBy()
 	}
 	s.index.Tick()

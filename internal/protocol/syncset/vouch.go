@@ -126,6 +126,15 @@ type vouching struct {
 	reports       map[shard.NodeID]report // Unless a recovery has them.
 }
 
+// canvassAhead asks beside a recovery's inquiry what its swap would then have to ask.
+func (s *Set) canvassAhead() {
+	v, epoch := &s.declaration.vouching, s.copy.Config().Epoch
+	if s.host.StoreRestart != "" && v.epoch != epoch && s.recovery.widenedAt != 0 {
+		*v = vouching{epoch: epoch, unvouched: s.informants(), at: s.host.Now}
+		s.canvass()
+	}
+}
+
 func (s *Set) canvass() {
 	v, config := &s.declaration.vouching, s.copy.Config()
 	if v.epoch != config.Epoch || s.host.Now.Sub(v.at) > reportLife {

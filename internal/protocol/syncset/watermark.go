@@ -121,6 +121,9 @@ func (s *Set) WatermarkIs(p shard.Point) {
 	if s.primary != nil && !s.primary.resignsOver(p) {
 		s.primary.watermark.witnessed = max(s.primary.watermark.witnessed, p.Position)
 	}
+	if s.prepares() {
+		s.preparation.watermark = &p
+	}
 	if r := s.recovery; r != nil && (r.watermark == nil || p.Position > r.watermark.Position) {
 		r.watermark = &p
 		s.Review()

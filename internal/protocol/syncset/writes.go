@@ -132,12 +132,14 @@ func (p *primary) answer() {
 }
 
 // needsIndex reports that the copy is a member, or a restarted one, whose recovery mostly waits for others.
-func (s *Set) needsIndex() bool { return (s.copy.IsMember() || s.recovery != nil) && !s.copy.Frozen() }
+func (s *Set) needsIndex() bool {
+	return (s.copy.IsMember() || s.recovery != nil || s.prepares()) && !s.copy.Frozen()
+}
 
 // wantIndex starts on the index of a member that lacks it. A primary's writes wait for
 // it, and so will those of a restarted member that takes over.
 func (s *Set) wantIndex() {
 	if s.index.Lacking() {
-		s.index.Load(s.recovery != nil || s.copy.Config().Primary() == s.host.Self)
+		s.index.Load(s.recovery != nil || s.prepares() || s.copy.Config().Primary() == s.host.Self)
 	}
 }
