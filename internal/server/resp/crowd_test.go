@@ -13,7 +13,7 @@ import (
 func TestACrowdedServerAnswersAWholePipeline(t *testing.T) {
 	for _, before := range []int{1, freeJobs} {
 		s, addr := newFake().serve(t, Options{})
-		s.deepFlows.Add(maxServerJobs)
+		s.deepFlows.Add(int32(s.mostJobs))
 		const increments = 3 * freeJobs
 		dial(t, addr).playAtOnce(strings.Repeat("INCR k => ...\n", before) + "MULTI => +OK\n" +
 			strings.Repeat("INCR k:n => +QUEUED\n", increments) + "EXEC => [...]\n" +

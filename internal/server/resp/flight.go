@@ -17,14 +17,15 @@ type flight struct {
 	held   holdings
 	client presence
 
-	conn   *conn // Only for land.
-	track  *track
-	tasks  []task
-	rows   int
-	writes bool
-	began  shard.Instant
-	share  share // See startPooled.
-	fence  fence // The lane's, when it began.
+	conn     *conn // Only for land.
+	track    *track
+	tasks    []task
+	onlyTask [1]task // The memory of tasks, if there is one.
+	rows     int
+	writes   bool
+	began    shard.Instant
+	share    share // See startPooled.
+	fence    fence // The lane's, when it began.
 }
 
 // setback is what a request that took nearly all its time leaves to the commands that have waited for it.
@@ -56,13 +57,15 @@ func (c *conn) newFlight(t *track, jobs []*job) *flight {
 	f := &c.flow
 	c.stamp()
 	p := &flight{view: c.view, login: c.login, conn: c, track: t, began: c.view.arrival}
-	p.lane = *c.laneIn(&p.lane, t.shard)
+	if troubled := c.laneIn(&p.lane, t.shard); troubled != &p.lane {
+		p.lane = *troubled
+	}
 	l, late := &p.lane, jobs[0].at < t.setback.end
 	l.jobs, l.beside = jobs, len(f.tracks) > 1
 	for _, j := range jobs {
 		p.rows += j.rows()
 	}
-	p.tasks = slices.Clone(t.waiting[:len(jobs)])
+	p.tasks = append(p.onlyTask[:0], t.waiting[:len(jobs)]...)
 	clear(t.waiting[:len(jobs)])
 	t.waiting = t.waiting[len(jobs):]
 	if c.order == acrossShards {

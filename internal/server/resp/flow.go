@@ -12,6 +12,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/sys/prefetch"
 )
 
 // Every command that has to wait joins its connection's flow. The flow goes on taking commands while earlier
@@ -25,12 +26,14 @@ const (
 	maxFlowBytes    = 2 << 20
 	// maxFlowRows bounds memory, since each row read may be a whole megabyte that waits for its turn to be sent.
 	maxFlowRows = 64
-	// maxServerJobs bounds the pipelined commands that wait, over all connections.
-	maxServerJobs = 16384
+	// A server has room for one waiting command for every memoryPerJob of its memory, and for leastServerJobs at least.
+	memoryPerJob, leastServerJobs = 24 << 10, 16384
 	// maxServerFlights is shared by the deep flows. A flight of reads has a goroutine, and so takes far more memory than its jobs.
 	maxServerFlights = 2048
 	// freeJobs is how many a connection may have however crowded the server is.
 	freeJobs = 8
+	// A share of the server's jobs below crowdedFlowJobs is a small one.
+	crowdedFlowJobs = 128
 
 	// A shard's writes that miss a request wait for its commit. So where that takes long, or more input is
 	// at hand, writes start once the client has been quiet for a fiftieth of a commit, or after a tenth of one.
@@ -67,8 +70,9 @@ type flow struct {
 
 // ticket is one command of a flow.
 type ticket struct {
-	jobs    []*job // One for each of its shards.
-	open    int    // Those that have yet to run.
+	jobs    []*job  // One for each of its shards.
+	onlyJob [1]*job // The memory of jobs, if there is one.
+	open    int     // Those that have yet to run.
 	reply   func(*output)
 	arrival shard.Instant
 
@@ -93,6 +97,7 @@ type task struct {
 type track struct {
 	shard   shard.ID
 	waiting []task
+	first   [1]task // The memory of waiting, until there are more.
 	flight  *flight
 	lacking bool // Its first job must wait until it is next to be answered, and then have a loan.
 	setback setback
@@ -105,7 +110,9 @@ func (c *conn) enqueue(j *job) {
 	if c.order == acrossShards {
 		c.awaitOrder(j)
 	}
-	c.push(&ticket{jobs: []*job{j}})
+	p := &ticket{onlyJob: [1]*job{j}}
+	p.jobs = p.onlyJob[:]
+	c.push(p)
 }
 
 // replyInTurn answers the present command, which has taken effect, once the earlier ones have been answered.
@@ -151,9 +158,18 @@ func (c *conn) push(p *ticket) {
 	}
 	f.queue, f.commandBytes = append(f.queue, p), f.commandBytes+p.commandBytes
 	if !c.flowHasRoom(1) {
-		const hysteresis = 2 // Otherwise each request would carry one command.
-		c.runFlowUntil(func() bool { return c.flowHasRoom(hysteresis) })
+		c.awaitRoom()
 	}
+}
+
+// awaitRoom lets half of a full flow end, since otherwise each request would carry one command. Each such wait also costs a
+// packet and a look at the client. So a flow with a small share lets nearly all of it end, while the others keep the server busy.
+func (c *conn) awaitRoom() {
+	parts := 2
+	if c.server.jobsPerFlow() < crowdedFlowJobs {
+		parts = 8
+	}
+	c.runFlowUntil(func() bool { return c.flowHasRoom(parts) })
 }
 
 // trackOf returns a shard's track. A new one is ready, so the caller must give it a job.
@@ -161,6 +177,7 @@ func (f *flow) trackOf(id shard.ID) *track {
 	t := f.tracks[id]
 	if t == nil {
 		t = &track{shard: id}
+		t.waiting = t.first[:0]
 		f.tracks[id], f.ready = t, append(f.ready, t)
 	}
 	return t
@@ -183,10 +200,15 @@ func (c *conn) flowHasRoom(parts int) bool {
 		f.deep = true
 		s.deepFlows.Add(1)
 	}
-	if f.deep && parts*len(f.queue) >= min(max(maxServerJobs/int(s.deepFlows.Load()), freeJobs), maxFlowCommands) {
+	if f.deep && parts*len(f.queue) >= s.jobsPerFlow() {
 		return false
 	}
 	return f.commandBytes <= c.held.free || parts*f.commandBytes <= maxFlowBytes && f.commands.raiseTo(f.commandBytes)
+}
+
+// jobsPerFlow returns the share of the server's jobs that each deep flow may have.
+func (s *Server) jobsPerFlow() int {
+	return min(max(s.mostJobs/max(1, int(s.deepFlows.Load())), freeJobs), maxFlowCommands)
 }
 
 // settle finishes the flow's commands, and writes their replies.
@@ -327,6 +349,9 @@ func (c *conn) advance(gather bool) (startAt shard.Instant) {
 	finished := f.finished
 	f.finished = nil
 	f.mu.Unlock()
+	for _, p := range finished {
+		prefetch.Object(p)
+	}
 	for _, p := range finished {
 		c.finish(p)
 	}
