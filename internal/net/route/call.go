@@ -34,6 +34,8 @@ type Plan struct {
 	AskAlways bool
 	// Audience, if set, is for a Get with queries. It is asked under the router's lock. Do takes it from its context.
 	Audience Audience
+	// Keeps, if set, is shown the answer before Do copies it. If it reports false, Do fails with ErrUnkept.
+	Keeps func(*wire.Response) bool
 	// Single says that a read is all that its caller submits before it waits. Submit may then send it itself.
 	Single bool
 	// FurtherCallers is how many more callers share a read. They show whether holding it back slows its callers.

@@ -40,6 +40,22 @@ type waiter chan Result
 
 func (w waiter) Receive(r *Result) { w <- r.Clone() }
 
+// ErrUnkept ends a call whose answer Plan.Keeps has declined.
+var ErrUnkept = refuse(wire.Overloaded, "there is no room for the answer")
+
+// choosyWaiter is the waiter of a Plan that has Keeps.
+type choosyWaiter struct {
+	waiter
+	keeps func(*wire.Response) bool
+}
+
+func (w choosyWaiter) Receive(r *Result) {
+	if r.Err == nil && !w.keeps(&r.Response) {
+		r = &Result{Shard: r.Shard, Err: ErrUnkept}
+	}
+	w.waiter.Receive(r)
+}
+
 // Do submits a request and waits for its end. The Result is the caller's to keep.
 func (r *Router) Do(ctx context.Context, req *wire.Request, plan Plan) Result {
 	plan, expired := PlanWithin(ctx, plan)
@@ -55,5 +71,9 @@ func (r *Router) Do(ctx context.Context, req *wire.Request, plan Plan) Result {
 		w = make(waiter, 1)
 	}
 	defer r.waiters.Put(w)
-	return Await(ctx, r, w, r.Submit(req, plan, w))
+	var to Receiver = w
+	if plan.Keeps != nil {
+		to = choosyWaiter{w, plan.Keeps}
+	}
+	return Await(ctx, r, w, r.Submit(req, plan, to))
 }
