@@ -1,12 +1,28 @@
-# Many Redis clients whose replies suddenly grow take a gateway past `--memory`
+# Many Redis clients whose replies suddenly grew took a gateway past `--memory`
 
-Status: open.
+Status: fixed.
 
-**How it shows.** 500 clients of a gateway with `--memory 256MiB` read short values. Then each sends a pipeline of `GET`s for values of 14 KB or 1 MB, and reads no reply.
-The gateway reached 261 to 299 MiB resident, against 244 to 275 at d6edce03. Another client waited about 5 s for a short value, and up to 12.6 s in a run with 2,000 clients. Reads can get `OVERLOADED` or `UNAVAILABLE`. No wrong value was seen.
+**How it showed.** 2,000 clients of a gateway with `--memory 256MiB` read short values. Then each sent a pipeline of 64 `GET`s for values of 14 KB to 1 MB, and read no reply.
+The gateway reached up to 354 MiB resident, and another client waited 5 to 12 s for a short value. No wrong value was seen.
 
-The manual calls the limit [soft](../../docs/overload.md#memory), and asks for a fifth more room. With 2,000 clients and values of 100 KB, the gateway can pass that too: the most seen was 354 MiB. All these runs were on a busy machine.
+**Cause.** A connection asks for as many rows as would fit if they were like its last. A turn dropped the answers that did not fit, but told their connections nothing, so each one's flow asked for all of them again.
+The router copied every such answer for the goroutine that waited, and only that goroutine looked for room. Up to 2,048 copies could wait at once. In all, 2.4 GB were copied for 0.8 GB of replies.
 
-**Cause.** It has not been traced. The guess is that a connection starts many reads at once while its replies are short, and that their answers arrive before a budget can hold them back.
+**Fix.** Each row adds a change, and gives the most that was resident, in MiB, in one or two runs on three cores.
 
-**Test.** `TestRepliesThatGrowKeepAGatewayWithinMemory`, which is expected to fail at times. It has 2,000 clients, because its 500 stayed just under the setting, at 244 to 253 MiB. With them it took 238 to 313 MiB in five runs, and passed the setting in three. It does not check the other client's wait.
+| Change | 100 KB | 1 MB | The other client's wait, in s |
+|---|---|---|---|
+| None | 319 | | 3.5 with 100 KB |
+| Room is found before an answer is copied, and a turn tells its connections the sizes that it dropped | 243 | 338 | 0.4; 3.8 |
+| A read that got no answer in its turn expects the last dropped size. This was taken out again. | 244 | 364 | 0.7; 5.6 |
+| Once much has been dropped, every connection expects that size for 400 ms | 240 | 249, 244 | 1.0; 4.6 and 10 |
+| In place of that, every connection asks for one row at a time, as a new one does. This was taken out again. | 244 | 429, 469 | 1.4; 6.9 |
+| Only pipelines expect that size, and not the lone read of one key | 240 | 243 | 0.6; 2.9 |
+
+With 1 MB, nothing was kept, but 10 GB of dropped frames outran the collector. One row at a time is no cure for that, since a flow then asks for one row of each shard.
+
+The test still saw 255 and 256 MiB, because the collector's limit left nothing for its own overshoot. A process without shards now leaves a twelfth, and the test sees 234 to 236.
+
+**What is left.** The first answers that are too large still cross the link, and the other client waits behind them. Only a limit in the request would let the node refuse them. That needs a new form of request, which the router could not merge with others, so it was not built.
+
+**Tests.** `TestRepliesThatGrowKeepAGatewayWithinMemory`, `TestAnAnswerWithoutRoomIsNotCopied` and `TestPipelinesExpectLargeRowsOnceMuchHasBeenDropped`.

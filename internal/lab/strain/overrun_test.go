@@ -33,7 +33,6 @@ func (r *rig) wantWithinTheSetting(bug *knownbug.Bug, p *devcluster.Process) {
 
 func TestRepliesThatGrowKeepAGatewayWithinMemory(t *testing.T) {
 	const clients, keys, valueBytes, pipeline = 2000, 64, 100_000, 64
-	bug := knownbug.Sometimes(t, "growing-replies-pass-a-gateways-memory", pastMemory)
 	a := &audience{rig: start(t, devcluster.Options{Nodes: 4, Shards: 8, Memory: slowMemory, GatewaysPerRegion: 1})}
 	g := a.Gateways[0]
 	g.Argv = append(g.Argv, "--memory", fmt.Sprint(slowMemory), "--max-clients", fmt.Sprint(2*clients))
@@ -66,7 +65,9 @@ func TestRepliesThatGrowKeepAGatewayWithinMemory(t *testing.T) {
 	}
 
 	time.Sleep(5 * time.Second) // No event marks the peak.
-	a.wantWithinTheSetting(bug, g.Process)
+	if most := a.mostResident(g.Process); most > slowMemory {
+		t.Errorf("the gateway had %d MiB resident, which is over --memory", most>>20)
+	}
 }
 
 func TestDistinctLongScriptsKeepANodeWithinMemory(t *testing.T) {

@@ -50,6 +50,8 @@ type fetch struct {
 	// rows has, by a hash of a key and its query, the row that it was last given in a part. That is only a hint.
 	rows *[2 * largeTurnKeys]uint16
 
+	growth *growth // The server's.
+
 	open atomic.Int32
 	room atomic.Int64 // For the answers' bytes.
 	done chan struct{}
@@ -83,22 +85,52 @@ type part struct {
 	position shard.Position
 	rows     []shard.Row
 	bytes    []byte // Those of the rows.
+	dropped  []int  // The size of each key's row, if there was no room for them.
 }
 
 // Receive implements route.Receiver.
 func (p *part) Receive(r *route.Result) {
 	f, rows := p.of, r.Response.Rows
 	fits := r.Response.Position >= p.request.After && (p.request.Verb == wire.Scan || len(rows) == len(p.request.Keys))
-	if size := sizeOf(rows); r.Err == nil && fits && f.room.Add(-int64(size)) >= 0 {
+	switch size := sizeOf(rows); {
+	case r.Err != nil && r.Err.Code == wire.TooLarge:
+		p.dropped = append(p.dropped, slices.Repeat([]int{shard.MaxValueBytes}, len(p.request.Keys))...)
+	case r.Err != nil || !fits:
+	case !f.takeRoom(size):
+		p.drop(rows, size)
+	default:
 		p.served, p.position, p.rows, p.bytes = true, r.Response.Position, append(p.rows, rows...), slices.Grow(p.bytes, size)
 		for i := range p.rows {
 			row := &p.rows[i]
 			row.Key, row.Value = p.keep(row.Key), p.keep(row.Value)
 		}
 	}
+	if len(p.dropped) > 0 {
+		f.growth.note(p.dropped)
+	}
 	p.ended.Store(true)
 	if f.open.Add(-1) == 0 {
 		f.done <- struct{}{}
+	}
+}
+
+// takeRoom reports whether the turn may keep so many more bytes.
+func (f *fetch) takeRoom(bytes int) bool {
+	if f.room.Add(-int64(bytes)) >= 0 {
+		return true
+	}
+	f.room.Add(int64(bytes))
+	return false
+}
+
+// drop notes how large the rows were, so that their connections do not ask for as many again.
+func (p *part) drop(rows []shard.Row, size int) {
+	if p.request.Verb == wire.Scan {
+		p.dropped = append(p.dropped, size)
+		return
+	}
+	for i := range rows {
+		p.dropped = append(p.dropped, len(rows[i].Value))
 	}
 }
 
@@ -110,7 +142,7 @@ func (p *part) keep(b []byte) []byte {
 func (t *turn) fetchAll() {
 	f, router := &t.fetch, t.server.opts.Fetcher
 	if f.done == nil {
-		f.rows = new([2 * largeTurnKeys]uint16)
+		f.rows, f.growth = new([2 * largeTurnKeys]uint16), t.server.growth
 		f.latest, f.done, f.look = make([]*part, t.server.opts.Shards), make(chan struct{}, 1), time.NewTimer(fetchLook)
 	}
 	room := 0
@@ -200,7 +232,7 @@ func (f *fetch) reset() {
 		req := &p.request
 		f.latest[req.Shard], p.earlier, p.served, p.reads = nil, nil, false, 0
 		req.Keys, req.Queries, req.Range = emptied(req.Keys), emptied(req.Queries), shard.Range{}
-		p.rows, p.bytes = p.rows[:0], p.bytes[:0]
+		p.rows, p.bytes, p.dropped = p.rows[:0], p.bytes[:0], p.dropped[:0]
 		if cap(p.bytes) > keptPartBytes {
 			p.rows, p.bytes = nil, nil
 		}
@@ -268,6 +300,14 @@ func (t *turn) answerFetched(m *member) {
 	t.answer(m, t.findFetched)
 	if m.answeredKeys > 0 {
 		t.server.opts.Fetcher.Fetched(m.answeredKeys, t.arrival)
+	}
+	for _, s := range t.fetch.slots[m.reads[0].first:][m.answeredKeys:m.keys] {
+		if s.ended.Load() && s.row < len(s.dropped) {
+			m.held.usual = max(m.held.usual, s.dropped[s.row])
+		}
+	}
+	if m.answered < m.n {
+		m.heedGrowth()
 	}
 }
 

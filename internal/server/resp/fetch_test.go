@@ -8,9 +8,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -118,6 +121,62 @@ func TestAFetchedReadThatCannotStandIsMadeAgain(t *testing.T) {
 			c.play("MGET {a}1 b {a}2 => ['one' $-1 'two']\nMGET {a}2 {a}1 => ['two' 'one']")
 		})
 	}
+}
+
+// choosyRouter counts the bytes that its callers have let it copy.
+type choosyRouter struct {
+	Router
+	copied atomic.Int64
+}
+
+func (r *choosyRouter) Do(ctx context.Context, req *wire.Request, plan route.Plan) route.Result {
+	result := r.Router.Do(ctx, req, plan)
+	if result.Err == nil && plan.Keeps != nil && !plan.Keeps(&result.Response) {
+		return route.Result{Err: route.ErrUnkept}
+	}
+	r.copied.Add(int64(sizeOf(result.Response.Rows)))
+	return result
+}
+
+func TestAnAnswerWithoutRoomIsNotCopied(t *testing.T) {
+	const reads, memory = 4, 1 << 20 // Its leases hold no such value.
+	f, value := newFake(), strings.Repeat("v", 2*maxReadBytes)
+	f.run("large=" + value)
+	router := &choosyRouter{Router: f}
+	_, addr := f.serveGateway(t, Options{Router: router, Memory: memory})
+	c := dial(t, addr)
+	c.play("GET none => $-1")
+	c.playAtOnce(strings.TrimSpace(strings.Repeat("GET large => '"+value+"'\n", reads)))
+	if copied := int(router.copied.Load()); copied != reads*len(value) {
+		t.Errorf("%d bytes were copied for replies of %d", copied, reads*len(value))
+	}
+}
+
+func TestPipelinesExpectLargeRowsOnceMuchHasBeenDropped(t *testing.T) {
+	s, _ := newFake().serveGateway(t, Options{})
+	expects := func(input string) int {
+		c := &conn{server: s, stream: stream{buf: []byte(input)}, presence: presence{movedAt: clock.Now()}}
+		c.heedGrowth()
+		return c.held.usual
+	}
+	const get, rowBytes = "*2\r\n$3\r\nGET\r\n$1\r\nk\r\n", shard.MaxValueBytes
+	synctest.Test(t, func(t *testing.T) {
+		s.growth = newGrowth()
+		s.growth.note([]int{rowBytes})
+		if size := expects(get + get); size != 0 {
+			t.Errorf("after one dropped answer a pipeline expects %d bytes", size)
+		}
+		for range droppedAtOnce / rowBytes {
+			s.growth.note([]int{rowBytes})
+		}
+		if pipeline, lone := expects(get+get), expects(get); pipeline != rowBytes || lone != 0 {
+			t.Errorf("after many, a pipeline expects %d bytes, and a lone read %d", pipeline, lone)
+		}
+		time.Sleep(growthTime)
+		if size := expects(get + get); size != 0 {
+			t.Errorf("later a pipeline still expects %d bytes", size)
+		}
+	})
 }
 
 func TestASlowFetchHoldsUpNoOtherCommand(t *testing.T) {
