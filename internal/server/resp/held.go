@@ -53,11 +53,14 @@ type nameCache struct {
 	parser parser
 	name   []byte
 	cmd    *handler
+	// plain is the plan of that command when its only word is one key, which is the same for any key. It is nil until the first such call.
+	plain func(*command.Writer, command.Found)
+	timed bool
 }
 
 func (n *nameCache) lookUp(name []byte) *handler {
 	if string(name) != string(n.name) {
-		n.name, n.cmd = append(n.name[:0], name...), lookUp(name)
+		n.name, n.cmd, n.plain = append(n.name[:0], name...), lookUp(name), nil
 	}
 	return n.cmd
 }
@@ -72,6 +75,7 @@ func (c *conn) mayHold() bool {
 // hold makes a member of a connection whose input starts with reads of the turn's kind, and reports whether it has.
 // The first member gives the turn its kind.
 func (t *turn) hold(c *conn, mostKeys int) bool {
+	c.heedGrowth()
 	if c.stream.cursor() == c.unheld || !c.mayHold() {
 		return false
 	}
@@ -118,8 +122,9 @@ func (t *turn) holdOne(c *conn, a args, end int) int {
 		return 0
 	}
 	first, count := len(t.keys), len(t.reads)
-	t.reads = append(t.reads, heldRead{end: end, first: first, maxAge: c.view.plainAge(), linearizable: !c.view.readOnly, repeatable: true})
+	t.reads = slices.Grow(t.reads, 1)[:count+1] // What lies past its end is zero.
 	r := &t.reads[count]
+	r.end, r.first, r.maxAge, r.linearizable, r.repeatable = end, first, c.view.plainAge(), !c.view.readOnly, true
 	keys := cmd.hold(t, c, cmd, a, r)
 	if count == 0 {
 		t.linearizable = r.linearizable
@@ -180,6 +185,14 @@ func (c *conn) mayPassFlow(r *heldRead, id shard.ID) bool {
 
 // holdCall is the holder of the engine's commands.
 func holdCall(t *turn, c *conn, cmd *handler, a args, r *heldRead) [][]byte {
+	if n := &t.names; n.plain != nil && len(a) == 2 {
+		r.planned, r.timed = n.plain, n.timed
+		return a[1:]
+	}
+	return t.holdAnyCall(c, cmd, a, r)
+}
+
+func (t *turn) holdAnyCall(c *conn, cmd *handler, a args, r *heldRead) [][]byte {
 	call, bad := cmd.onKeys.Split(a[1:])
 	if bad != nil {
 		return nil
@@ -194,6 +207,9 @@ func holdCall(t *turn, c *conn, cmd *handler, a args, r *heldRead) [][]byte {
 		return nil
 	}
 	r.planned, r.timed = plan.Reply, plan.Timed
+	if len(a) == 2 && len(plan.Reads) == 1 {
+		t.names.plain, t.names.timed = plan.Reply, plan.Timed
+	}
 	return plan.Reads
 }
 

@@ -40,6 +40,9 @@ type ownCopy struct {
 	probes               []state.Probe
 	warmedFrom, warmedTo int
 	askedAhead           bool // For these probes.
+	// A read of one key is worded straight from the cache's memory, and lent is then its probe until keepLent.
+	// lentAnswer is that of its reply, if it is a query.
+	lent, lentAnswer *state.Probe
 
 	begun   bool // The cache has. The small turns of one arrival share the proofs that it notes.
 	sighted bool
@@ -200,7 +203,10 @@ func (t *turn) findRow(m *member, r *heldRead, at int) bool {
 	if p.Type != shard.TypeString { // The stored form of a collection must never be taken for a string.
 		p.Value = nil
 	}
-	return t.copyRow(m, p, p.Value) && t.keepRow(r, p)
+	if r.keys == 1 {
+		return t.lendRow(m, p, p.Value)
+	}
+	return t.copyRow(m, r, p)
 }
 
 // findAnswer takes the reply to a query from the cache, or reports false.
@@ -211,39 +217,66 @@ func (t *turn) findAnswer(m *member, r *heldRead) bool {
 	}
 	probes := t.probe(r.first, 2)
 	head, answer := &probes[0], &probes[1]
-	if !cache.Find(head) || !head.Exists() || !cache.FindAnswer(head, answer) || !t.copyRow(m, head, answer.Value) {
+	found := cache.Find(head) && head.Exists() && cache.FindAnswer(head, answer) && len(answer.Value) > 0
+	if !found || !t.lendRow(m, head, answer.Value) {
 		return false
 	}
-	if !answer.Still() {
-		t.rows = t.rows[:0]
-		return false
-	}
-	return t.keepRow(r, head)
-}
-
-// copyRow adds a probe's row with a copy of a value, if there is room for that. keepRow must follow.
-func (t *turn) copyRow(m *member, p *state.Probe, value []byte) bool {
-	start := len(t.values)
-	if start+len(value) > m.held.free {
-		return false
-	}
-	t.values = append(t.values, value...)
-	t.rows = append(t.rows, shard.Row{Value: t.values[start:], Version: p.Version, ExpiresAt: p.ExpiresAt, Type: p.Type})
+	t.ownCopy.lentAnswer = answer
 	return true
 }
 
-// keepRow reports that the last row did not change while it was copied, and otherwise drops it.
-func (t *turn) keepRow(r *heldRead, p *state.Probe) bool {
-	if !t.ownCopy.cache.Keep(p) {
-		t.rows = t.rows[:len(t.rows)-1]
+// addRow adds a probe's row with a value.
+func (t *turn) addRow(p *state.Probe, value []byte) {
+	t.rows = slices.Grow(t.rows, 1)[:len(t.rows)+1]
+	row := &t.rows[len(t.rows)-1]
+	row.Key, row.Value, row.Version, row.ExpiresAt, row.Type = nil, value, p.Version, p.ExpiresAt, p.Type
+	t.positions = append(t.positions, p.Position)
+}
+
+// lendRow adds a probe's row with a value that may change at any time, if there is room for that. keepLent must follow its reply.
+func (t *turn) lendRow(m *member, p *state.Probe, value []byte) bool {
+	if len(value) > m.held.free {
 		return false
 	}
-	t.positions, r.unjudged = append(t.positions, p.Position), true
+	t.addRow(p, value)
+	t.ownCopy.lent = p
+	return true
+}
+
+// keepLent reports that the reply which has just been worded shows no row that changed meanwhile.
+func (t *turn) keepLent(r *heldRead) bool {
+	o := &t.ownCopy
+	return o.lent == nil || (o.lentAnswer == nil || o.lentAnswer.Still()) && t.keepRow(r, o.lent)
+}
+
+// copyRow adds a probe's row with a copy of its value, if there is room for that, and it did not change meanwhile.
+func (t *turn) copyRow(m *member, r *heldRead, p *state.Probe) bool {
+	start := len(t.values)
+	if start+len(p.Value) > m.held.free {
+		return false
+	}
+	t.values = append(t.values, p.Value...)
+	if !t.keepRow(r, p) {
+		return false
+	}
+	t.addRow(p, t.values[start:])
+	return true
+}
+
+// keepRow reports that a row has not changed since it was found, and then leaves it to be judged.
+func (t *turn) keepRow(r *heldRead, p *state.Probe) bool {
+	if !t.ownCopy.cache.Keep(p) {
+		return false
+	}
+	r.unjudged = true
 	if p.ExpiresAt != 0 && (r.deadline == 0 || p.ExpiresAt < r.deadline) {
 		r.deadline = p.ExpiresAt
 	}
 	return true
 }
+
+// findLocked finds the row of a read of one key without the cache's probes.
+func (t *turn) findLocked(m *member, r *heldRead) bool { return t.tryRead(m, r, t.keysOf(r)) }
 
 // tryRead reads some keys of one shard, or the read's page, if that needs no wait.
 func (t *turn) tryRead(m *member, r *heldRead, keys []shard.Key) bool {

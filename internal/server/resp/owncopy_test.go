@@ -80,6 +80,28 @@ func TestCachedRowsGoToTheirOwnKeys(t *testing.T) {
 	}
 }
 
+// tornCache gives a value that is being overwritten, as only Keep then tells.
+type tornCache struct{ fakeCache }
+
+func (c tornCache) Find(p *state.Probe) bool {
+	found := c.fakeCache.Find(p)
+	if strings.HasSuffix(string(p.Key), "torn") {
+		p.Value = []byte("half of each")
+	}
+	return found
+}
+
+func (tornCache) Keep(p *state.Probe) bool { return !strings.HasSuffix(string(p.Key), "torn") }
+
+func TestARowThatChangedUnderItsReplyIsReadAgain(t *testing.T) {
+	f := newFake()
+	f.run("a=1 torn=2")
+	_, addr := f.serve(t, Options{NewCache: func() Cache { return tornCache{fakeCache{fakeCluster: f}} }})
+	for _, mode := range []string{"READONLY", "READWRITE"} {
+		dial(t, addr).playAtOnce(mode + " => +OK\nGET a => '1'\nGET torn => '2'\nSTRLEN torn => :1\nMGET torn a => ['2' '1']\nGET a => '1'")
+	}
+}
+
 // provingCopy serves a linearizable read only from the proofs that were last awaited, and makes a call in each round.
 type provingCopy struct {
 	*fakeCluster

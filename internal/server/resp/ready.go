@@ -150,10 +150,22 @@ func (t *turn) releaseAll() {
 			continue
 		}
 		m.takeAnswered()
-		if !m.whole || m.answered < m.n || m.closing() {
+		switch {
+		case t.needsOnlyARound(m):
+			m.stamp()
+			m.released = true
+			t.waiting = append(t.waiting, m.conn)
+		case !m.whole || m.answered < m.n || m.closing():
 			t.release(m)
 		}
 	}
+}
+
+// needsOnlyARound reports that a member has shown a row which was written during the round, so that its further reads need
+// a later instant. Beside writes to hot keys that is usual. Such members share the next round, unless their replies have waited long.
+func (t *turn) needsOnlyARound(m *member) bool {
+	stopped := t.linearizable && m.shared.pinned && m.answered < m.n && !m.failed
+	return stopped && len(m.out.Buf) < m.held.free && !m.closing() && t.arrival.Sub(m.sentAt) < restampAfter
 }
 
 // release follows takeAnswered, and has a member go on by itself.

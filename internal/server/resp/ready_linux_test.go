@@ -99,6 +99,28 @@ func TestReadyConnectionsShareOneRound(t *testing.T) {
 	}
 }
 
+// Each connection shows a row that was written during the first round, and so needs a second one for its next shard.
+func TestConnectionsThatMetANewRowShareTheNextRound(t *testing.T) {
+	f := newFake()
+	f.run("a=1 b=2")
+	var rounds atomic.Int32
+	var ended atomic.Int64
+	s, _ := f.serve(t, Options{Local: provingCopy{f, new(sync.Map), func() {
+		if rounds.Add(1) == 1 {
+			f.run("a=new")
+		} else {
+			f.run("b=new")
+			ended.CompareAndSwap(0, int64(clock.Now()))
+		}
+	}}})
+	const script = "GET a => 'new'\nGET b => 'new'"
+	began := clock.Now()
+	checkAll(playTurn(t, s, script, script, script))
+	if prompt := shard.Instant(ended.Load()).Sub(began) < restampAfter; prompt && rounds.Load() != 2 {
+		t.Errorf("three connections waited for %d rounds, want 2", rounds.Load())
+	}
+}
+
 func TestAQuickReadWaitsForNoOtherConnectionsRound(t *testing.T) {
 	f, proved := newFake(), make(chan struct{})
 	f.run("a=1")

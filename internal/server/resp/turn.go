@@ -164,12 +164,7 @@ func (t *turn) answer(m *member, find func(*member, *heldRead) bool) {
 	m.out.Spill = nil // No reply may leave before it has been judged.
 	for i := range m.reads {
 		r := &m.reads[i]
-		t.rows, t.positions, t.values = t.rows[:0], t.positions[:0], t.values[:0]
-		if !find(m, r) || !t.inOrder(m, r) {
-			m.failed = t.alone || t.server.opts.Gateway // Otherwise the read may only have needed the disk.
-			break
-		}
-		if t.linearizable && !t.takeAtInstant(m, r) || !t.word(m, r) {
+		if !t.answerRead(m, r, find) {
 			break
 		}
 		r.replyEnd, m.answered = len(m.out.Buf), i+1
@@ -182,6 +177,25 @@ func (t *turn) answer(m *member, find func(*member, *heldRead) bool) {
 	if m.answeredKeys > 0 {
 		m.held.usual, m.held.known = (len(m.out.Buf)-m.repliesStart)/m.answeredKeys, true
 	}
+}
+
+// answerRead writes one reply, or reports false.
+func (t *turn) answerRead(m *member, r *heldRead, find func(*member, *heldRead) bool) bool {
+	t.rows, t.positions, t.values = t.rows[:0], t.positions[:0], t.values[:0]
+	t.ownCopy.lent, t.ownCopy.lentAnswer = nil, nil
+	if !find(m, r) || !t.inOrder(m, r) {
+		m.failed = t.alone || t.server.opts.Gateway // Otherwise the read may only have needed the disk.
+		return false
+	}
+	start := len(m.out.Buf)
+	if t.linearizable && !t.takeAtInstant(m, r) || !t.word(m, r) {
+		return false
+	}
+	if t.keepLent(r) {
+		return true
+	}
+	m.out.Buf = m.out.Buf[:start]
+	return t.answerRead(m, r, t.findLocked)
 }
 
 func (t *turn) keysOf(r *heldRead) []shard.Key { return t.keys[r.first:][:r.keys] }

@@ -19,6 +19,9 @@ import (
 // WarmProbes is a good number of probes to warm at once. It is about as many rows as a processor's first cache holds.
 const WarmProbes = warmBatch
 
+// rowsAhead is how many rows are on their way while one is read. Asking for more at once would only stall the processor.
+const rowsAhead = 6
+
 // Probe is one lookup in the row cache. The caller sets Shard and Key, and calls Warm, Peek and Still in that order.
 type Probe struct {
 	Shard shard.ID
@@ -32,7 +35,8 @@ type Probe struct {
 	stripe                *stripe
 	space                 cacheSpace
 	shardMark, stripeMark seqlock.Mark
-	aging                 bool // The record is about to be overwritten.
+	ahead                 *Probe // The one whose row is fetched while this one is read, or nil.
+	aging                 bool   // The record is about to be overwritten.
 }
 
 // Warm prepares probes for Peek, and has the processor fetch their rows side by side.
@@ -45,7 +49,14 @@ func (s *Store) Warm(probes []Probe) {
 		prefetch.Object((*published)(unsafe.Pointer(p.sh))) // Taking the field's address would load from it, to check for nil.
 	}
 	for i := range probes {
-		probes[i].stripe.warm(probes[i].hash)
+		p := &probes[i]
+		if i < rowsAhead {
+			p.stripe.warm(p.hash)
+		}
+		p.ahead = nil
+		if i+rowsAhead < len(probes) {
+			p.ahead = &probes[i+rowsAhead]
+		}
 	}
 }
 
@@ -65,6 +76,9 @@ func (p *Probe) Peek() bool {
 
 // stored returns the value of the probe's record, or nil.
 func (p *Probe) stored() []byte {
+	if next := p.ahead; next != nil {
+		next.stripe.warm(next.hash)
+	}
 	s := p.stripe
 	p.stripeMark = s.changes.Mark()
 	if p.space == noSpace || p.shardMark.Changing() || p.stripeMark.Changing() {
