@@ -14,22 +14,8 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
-	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/lab/respclient"
 )
-
-// pastMemory is how wantWithinTheSetting fails.
-const pastMemory knownbug.Symptom = "which is over --memory"
-
-// wantWithinTheSetting is wantWithinMemory with no allowance. Three times the setting is the outer limit of these bugs.
-func (r *rig) wantWithinTheSetting(bug *knownbug.Bug, p *devcluster.Process) {
-	switch most := r.mostResident(p); {
-	case most > 3*slowMemory:
-		r.t.Errorf("%s had %d MiB resident", p.Name, most>>20)
-	case most > slowMemory:
-		bug.Errorf("%s had %d MiB resident, which is over --memory", p.Name, most>>20)
-	}
-}
 
 func TestRepliesThatGrowKeepAGatewayWithinMemory(t *testing.T) {
 	const clients, keys, valueBytes, pipeline = 2000, 64, 100_000, 64

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/admit"
@@ -87,8 +88,15 @@ type seenShard struct {
 	freshIn uint64
 }
 
+func (s *Server) spareTurns(alone bool) *sync.Pool {
+	if alone {
+		return &s.loneTurns
+	}
+	return &s.sharedTurns
+}
+
 func (s *Server) takeTurn(alone bool) *turn {
-	t, ok := s.spareTurns.Get().(*turn)
+	t, ok := s.spareTurns(alone).Get().(*turn)
 	if !ok {
 		t = &turn{server: s, place: s.line.Turn(), seen: make([]seenShard, s.opts.Shards)}
 		t.serveAll, t.passOn = t.serve, t.goOn
@@ -113,7 +121,7 @@ func (t *turn) end() {
 	t.rows, t.values, t.result = emptied(t.rows), reusable(t.values), result{}
 	t.names.parser.args = emptied(t.names.parser.args[:cap(t.names.parser.args)])
 	t.ownCopy.end()
-	t.server.spareTurns.Put(t)
+	t.server.spareTurns(t.alone).Put(t)
 }
 
 func emptied[T any](s []T) []T {
