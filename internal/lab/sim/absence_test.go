@@ -221,6 +221,23 @@ func TestAMemberThatWasAwayRecoversBesideLongerLogsThatAreNotIntact(t *testing.T
 	`)
 }
 
+// Nobody has run on but c, so nobody else can end its doubt or take over as a survivor.
+func TestAMemberThatWasAwayHoldsUpNoRestartedOnes(t *testing.T) {
+	tell(t, `
+		cluster
+		put k=old                => confirmed
+		advance 1s
+		mute a c
+		put k=new                => pending
+		crash a b
+		was-away c
+		mend
+		start a b
+		within 4s writable=yes generation=0
+		get primary k 0s         => new
+	`)
+}
+
 // The primary logs other writes where c has one that it has forgotten, so nobody can fetch that any more.
 func TestAResumedPrimaryGoesOnBesideAMemberThatIsAhead(t *testing.T) {
 	tellOfBug(t, "resumed-primary-forks-its-log", `

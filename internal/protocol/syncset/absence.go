@@ -2,6 +2,7 @@ package syncset
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -104,9 +105,20 @@ func (s *Set) onAbsenceReport(from *peer.Peer, m *wire.Report) {
 	case whole:
 		a.clearedAt = s.host.Now
 		s.goOn()
-	case everyone && ahead(r.from) && !config.Has(r.from) && s.host.Now.Sub(r.at) > 2*recoveryTurn:
+	case everyone && ahead(r.from) && !config.Has(r.from) && s.host.Now.Sub(r.at) > s.patienceBeforeReboot():
 		s.host.Reboot() // That member has to take over, and its recovery counts only those that have restarted too (S9).
 	}
+}
+
+// patienceBeforeReboot returns how long a restarted member with a higher log has to wait for this one. A new boot ends
+// every role of the node, so a member that has run on gets its turn first. If there is none, only the reports of
+// the node's other shards are waited for.
+func (s *Set) patienceBeforeReboot() time.Duration {
+	ranOn := func(m shard.Member) bool { return m != s.host.Self && s.absence.reports[m.Node].from == m }
+	if slices.ContainsFunc(s.copy.Config().Members, ranOn) {
+		return 2 * recoveryTurn
+	}
+	return reportLife
 }
 
 // ResignIfUnsure comes before a rebuild of the control store, which takes a member that has not restarted for a whole one.
