@@ -51,6 +51,19 @@ type Change struct {
 	Whole   bool     // Members has all of them, and any other is gone.
 	Members []Member // Those that were stored.
 	Removed []string
+	// Deadlines has those of the stored fields that have a lifetime. A field whose lifetime changes is stored again, and one that expires is removed.
+	Deadlines map[string]time.Time
+}
+
+func (c *Change) noteDeadline(m command.Member) {
+	if m.ExpiresAt == 0 {
+		delete(c.Deadlines, string(m.Name))
+		return
+	}
+	if c.Deadlines == nil {
+		c.Deadlines = map[string]time.Time{}
+	}
+	c.Deadlines[string(m.Name)] = timeOf(m.ExpiresAt)
 }
 
 // Event is one committed write. To resume after it, set Feed.After to its Position.
@@ -165,7 +178,8 @@ func changesOf(entry shard.Entry, tag []byte) []Change {
 		if e.Type.IsCollection() {
 			change.Kind, change.Type, change.Size, change.Whole, change.Removed = MembersChanged, e.Type, e.Size, e.Whole, Reply(e.Removed).Strings()
 			for _, m := range e.Members {
-				change.Members = append(change.Members, Member{string(m.Name), m.Value, m.Score})
+				change.Members = append(change.Members, Member{Name: string(m.Name), Value: m.Value, Score: m.Score})
+				change.noteDeadline(m)
 			}
 		}
 		changes = append(changes, change)

@@ -65,7 +65,7 @@ type Response struct {
 	Uncommitted bool
 	// Forwarded says that another node took the write: the primary of Config.
 	Forwarded bool
-	// Reached has the rows that a query's scripts have read beyond the request's keys. It is not sent.
+	// Reached has further deadlines that a read must check: of the keys that its scripts have read, and of fields. It is not sent.
 	Reached []shard.Row
 }
 

@@ -63,6 +63,10 @@ func (s shop) change(times int) {
 			s.do("PERSIST", key)
 		case n >= firstShopList:
 			s.changeList(key, roll)
+		case roll < 32 && n%3 == 0:
+			s.do("HSETEX", key, "PXAT", 1<<41+roll, "FIELDS", 2, s.random.IntN(8), roll, s.random.IntN(8), "")
+		case roll < 35 && n%3 == 0:
+			s.do("HPERSIST", key, "FIELDS", 2, s.random.IntN(8), s.random.IntN(8))
 		case roll < 45:
 			s.withMembers([]any{[...]string{"HDEL", "SREM", "ZREM"}[n%3], key}, func(name string) []any { return []any{name} })
 		default:
@@ -107,7 +111,7 @@ func (s shop) contents() table {
 		case "string":
 			value = s.do("GET", key)
 		case "hash":
-			value = s.do("HGETALL", key)
+			value = []any{s.do("HGETALL", key), s.do("HPEXPIRETIME", key, "FIELDS", 8, 0, 1, 2, 3, 4, 5, 6, 7)}
 		case "list":
 			value = s.do("LRANGE", key, 0, -1)
 		case "zset":

@@ -81,7 +81,8 @@ func (f *fold) put(c command.Change) {
 	}
 	for _, m := range c.Members {
 		f.changes++
-		k.members[string(m.Name)] = &foldedMember{command.Member{Name: bytes.Clone(m.Name), Value: bytes.Clone(m.Value), Score: m.Score}, f.changes}
+		m.Name, m.Value = bytes.Clone(m.Name), bytes.Clone(m.Value)
+		k.members[string(m.Name)] = &foldedMember{m, f.changes}
 	}
 }
 

@@ -91,6 +91,7 @@ func (j *joiner) joinAll(rows []byte) (err error) {
 }
 
 func (j *joiner) join(row shard.Row) error {
+	row.ExpiresAt = command.KeyDeadline(row)
 	switch {
 	case row.Type == shard.TypeString:
 		return j.emit(item{Row: row})

@@ -50,10 +50,15 @@ func appendContents(dst []byte, row item) []byte {
 }
 
 func appendLineEnd(dst []byte, expiresAt shard.WallTime) []byte {
-	if expiresAt != 0 {
-		dst = strconv.AppendInt(append(dst, `,"expires_at_ms":`...), int64(expiresAt), 10)
+	return append(appendDeadline(dst, expiresAt), "}\n"...)
+}
+
+// appendDeadline adds that of a key or a field, unless it has none.
+func appendDeadline(dst []byte, at shard.WallTime) []byte {
+	if at == 0 {
+		return dst
 	}
-	return append(dst, "}\n"...)
+	return strconv.AppendInt(append(dst, `,"expires_at_ms":`...), int64(at), 10)
 }
 
 func appendField(dst []byte, name string, b []byte) []byte {
@@ -121,15 +126,21 @@ func parseRecord(line []byte) (row item, err error) {
 	if err != nil {
 		return row, err
 	}
-	if r.ExpiresAt != nil {
-		if row.ExpiresAt = shard.WallTime(*r.ExpiresAt); row.ExpiresAt <= 0 {
-			return row, errors.New(`"expires_at_ms" must be above zero; leave it out for a row that never expires`)
-		}
-		if minSeconds <= row.ExpiresAt && row.ExpiresAt <= maxSeconds {
-			return row, fmt.Errorf(`"expires_at_ms" is %d, which is in 1970 and would delete the key; if it is in seconds, multiply it by 1000`, row.ExpiresAt)
-		}
+	row.ExpiresAt, err = parseDeadline(r.ExpiresAt)
+	return row, err
+}
+
+// parseDeadline takes that of a key or a field, or nil.
+func parseDeadline(given *wholeNumber) (shard.WallTime, error) {
+	switch {
+	case given == nil:
+		return 0, nil
+	case *given <= 0:
+		return 0, errors.New(`"expires_at_ms" must be above zero; leave it out for a row that never expires`)
+	case minSeconds <= *given && *given <= maxSeconds:
+		return 0, fmt.Errorf(`"expires_at_ms" is %d, which is in 1970 and would delete the key; if it is in seconds, multiply it by 1000`, *given)
 	}
-	return row, nil
+	return shard.WallTime(*given), nil
 }
 
 var errDatabase = fmt.Errorf(`"database" must be a whole number from 0 to %d`, shard.Databases-1)

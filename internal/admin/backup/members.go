@@ -34,7 +34,7 @@ func appendMembers(dst []byte, it item) []byte {
 		case shard.TypeSortedSet:
 			dst = score(m.Score).appendTo(append(dst, `,"score":`...))
 		}
-		dst = append(dst, '}')
+		dst = append(appendDeadline(dst, m.ExpiresAt), '}')
 	}
 	return append(dst, ']')
 }
@@ -55,6 +55,8 @@ type memberRecord struct {
 	ValueBase64 *string `json:"value_base64"`
 	Score       *score  `json:"score"`
 	Place       *int64  `json:"place"`
+
+	ExpiresAt *wholeNumber `json:"expires_at_ms"`
 }
 
 // score is a number, or an infinity, which JSON has only as a string.
@@ -94,6 +96,12 @@ func (r *record) parseMembers(it *item) error {
 	names := make(map[string]bool, len(r.Members))
 	for i, given := range r.Members {
 		m, err := given.parse(it.Type)
+		if err == nil && given.ExpiresAt != nil && it.Type != shard.TypeHash {
+			err = errors.New(`only a member of a "hash" has an "expires_at_ms"`)
+		}
+		if err == nil {
+			m.ExpiresAt, err = parseDeadline(given.ExpiresAt)
+		}
 		if err == nil && names[string(m.Name)] {
 			err = fmt.Errorf("the name or place %.100q is given twice", m.Name)
 		}

@@ -68,7 +68,7 @@ func sameContents(present, wanted item) bool {
 	slices.SortFunc(inOrder, byName)
 	slices.SortFunc(present.members, byName)
 	return bytes.Equal(present.Value, wanted.Value) && slices.EqualFunc(present.members, inOrder, func(a, b command.Member) bool {
-		return byName(a, b) == 0 && bytes.Equal(a.Value, b.Value) && a.Score == b.Score
+		return byName(a, b) == 0 && bytes.Equal(a.Value, b.Value) && a.Score == b.Score && a.ExpiresAt == b.ExpiresAt
 	})
 }
 

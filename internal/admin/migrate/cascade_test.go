@@ -21,7 +21,7 @@ var patiently = wait.Poll{Every: 100 * time.Millisecond, For: 2 * time.Minute}
 // typeUses has, for each type, a command that adds the member N, and then every sort of change. K stands for the key.
 var typeUses = map[shard.Type][]string{
 	shard.TypeString:    {"APPEND K N", "SETRANGE K 1 x"},
-	shard.TypeHash:      {"HSET K N vN", "HSET K 1 other new 2", "HDEL K 2", "HINCRBY K count 3"},
+	shard.TypeHash:      {"HSET K N vN", "HSET K 1 other new 2", "HDEL K 2", "HINCRBY K count 3", "HEXPIRE K 9000 FIELDS 2 1 3", "HPERSIST K FIELDS 1 3", "HPEXPIRE K 1 FIELDS 1 0"},
 	shard.TypeList:      {"RPUSH K N", "LPUSH K new", "LREM K 1 2", "LINSERT K AFTER 3 mid", "LSET K 1 other", "RPOP K", "LPOP K", "LTRIM K 1 -1"},
 	shard.TypeSet:       {"SADD K N", "SADD K new", "SREM K 2", "SPOP K"},
 	shard.TypeSortedSet: {"ZADD K N N", "ZINCRBY K 0.5 1", "ZREM K 2", "ZADD K -inf new", "ZPOPMAX K"},
@@ -41,7 +41,7 @@ func TestTheTestOfChangesKnowsAllThatAKeyCanHold(t *testing.T) {
 		return names
 	}
 	got := slices.Concat(fields(reflect.TypeFor[command.Change]()), fields(reflect.TypeFor[command.Member]()))
-	if want := strings.Fields("Effect Size Whole Members Removed Name Value Score"); !slices.Equal(got, want) {
+	if want := strings.Fields("Effect Size Whole Members Removed Name Value Score ExpiresAt"); !slices.Equal(got, want) {
 		t.Errorf("a change has the fields %v, and backup.appendChange, backup.OpsFor and typeUses are known to cover %v", got, want)
 	}
 }

@@ -1,9 +1,11 @@
 package migrate
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"strconv"
 	"sync"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/admin/rdb"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
@@ -44,6 +47,7 @@ type expectation struct {
 	digest
 	expiresAt shard.WallTime
 	after     shard.Position // The least at which to read it.
+	timed     timedFields    // They are not in the digest.
 }
 
 func expect(key *rdb.Key) expectation {
@@ -53,9 +57,21 @@ func expect(key *rdb.Key) expectation {
 		return e
 	}
 	for m := range key.Members {
-		e.add(m.Name, m.Value, m.Score)
+		e.addMember(m)
 	}
 	return e
+}
+
+func (e *expectation) addMember(m command.Member) {
+	if !m.HasLifetime() {
+		e.add(m.Name, m.Value, m.Score)
+		return
+	}
+	if e.timed == nil {
+		e.timed = timedFields{}
+	}
+	m.Value = bytes.Clone(m.Value)
+	e.timed[string(m.Name)] = m
 }
 
 // compare reads back the keys that a source names, and returns those that differ.
@@ -119,17 +135,24 @@ func (e expectation) metBy(ctx context.Context, client *cascade.Client, now func
 		got, err = e.readFrom(ctx, client)
 	}
 	slack := shard.WallTime(expirySlack.Milliseconds())
+	due := func(at shard.WallTime) bool { return at != 0 && at <= now()+slack }
+	maps.DeleteFunc(got.timed, func(_ string, m command.Member) bool { return due(m.ExpiresAt) })
 	switch {
 	case errors.Is(err, cascade.ErrWrongType):
 		return false, nil
+	case len(got.timed) > 0:
+		return due(e.expiresAt), err
+	case len(e.timed) > 0 && e.members == 0 && got.digest == digest{}: // Its last field has expired.
+		return true, err
 	case got.digest == e.digest && max(got.expiresAt-e.expiresAt, e.expiresAt-got.expiresAt) <= slack:
 		return true, err
 	}
-	due := func(at shard.WallTime) bool { return at != 0 && at <= now()+slack }
 	return due(e.expiresAt) || e.members == 0 && due(got.expiresAt), err
 }
 
+// readFrom returns what Cascade holds, with the timed fields that it lacks.
 func (e expectation) readFrom(ctx context.Context, client *cascade.Client) (got expectation, _ error) {
+	got.timed = maps.Clone(e.timed)
 	session, name := client.Session, e.key
 	if e.database != 0 {
 		session, name = client.In(e.database), e.key[shard.DatabaseBytes:]
@@ -153,7 +176,9 @@ func (e expectation) readFrom(ctx context.Context, client *cascade.Client) (got 
 		if err != nil {
 			return got, err
 		}
-		got.add([]byte(m.Name), m.Value, m.Score)
+		if !got.timed.meet(m.Name, m.Value) {
+			got.add([]byte(m.Name), m.Value, m.Score)
+		}
 	}
 	return got, nil
 }

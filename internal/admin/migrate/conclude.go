@@ -39,7 +39,11 @@ func (f *follower) conclude(ctx context.Context) error {
 		if err = f.witnesses.confirm(ctx, &f.source, end); err == nil {
 			err = f.compared.meet(ctx)
 		}
-		err = cmp.Or(f.catchUp(ctx), f.source.checkSlots(ctx, f.slots), err)
+		expired, uncounted := f.countExpiredFields(ctx)
+		err = cmp.Or(uncounted, f.catchUp(ctx), f.source.checkSlots(ctx, f.slots), err)
+		if f.late.write == nil {
+			f.late.write = f.removals.unexplained(expired)
+		}
 	}
 	if f.late.write != nil || f.late.deletions > 0 {
 		f.changedLate.Add(int64(len(f.recent.newer)))
@@ -58,6 +62,10 @@ func (f *follower) conclude(ctx context.Context) error {
 func (f *follower) check(ctx context.Context) (end look, evicting bool, _ error) {
 	end.when = time.Now()
 	before, err := f.source.do(ctx, "INFO", "stats")
+	if err == nil {
+		f.removals.seen = nil
+		f.removals.since, err = f.countExpiredFields(ctx)
+	}
 	if err == nil {
 		err = f.catchUp(ctx)
 	}

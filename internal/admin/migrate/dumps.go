@@ -19,6 +19,7 @@ const dumpsAtOnce = 256
 type dump struct {
 	rdb.Key
 	at      offset
+	skew    skew
 	payload []byte // Nil if the key is absent or foreign.
 }
 
@@ -26,7 +27,10 @@ type dump struct {
 func (d *dump) visit(visit rdb.Visitor) error {
 	switch {
 	case d.payload != nil:
-		return rdb.ReadDump(&d.Key, d.payload, visit)
+		return rdb.ReadDump(&d.Key, d.payload, func(key *rdb.Key) error {
+			d.skew.moveFields(key)
+			return visit(key)
+		})
 	case d.Foreign != "":
 		return visit(&d.Key)
 	}
@@ -83,6 +87,7 @@ func (d *dump) fill(replies value, skew skew) (err error) {
 	if d.payload, d.ExpiresAt = replies.at(2).text, 0; lifetime >= 0 {
 		d.ExpiresAt = skew.move(timeIn(now) + shard.WallTime(lifetime))
 	}
+	d.skew = skew
 	d.at, err = offsetIn(replies.at(3))
 	return err
 }

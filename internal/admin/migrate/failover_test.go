@@ -269,12 +269,12 @@ func TestAPausedImportDoesNotCountAsAConnectedReplica(t *testing.T) {
 
 func TestACutOverFailsWhileTheSourceIsWritten(t *testing.T) {
 	t.Parallel()
-	for command, code := range map[string]int{"SET late 1": 1, "DEL early": 1, "UNLINK lasting": 1, "DEL persisted": 1, "GET due": 0} {
+	for command, code := range map[string]int{"SET late 1": 1, "DEL early": 1, "UNLINK lasting": 1, "DEL persisted": 1, "GET due": 0, "HDEL hash a": 1} {
 		t.Run(command, func(t *testing.T) {
 			cluster, p := startTarget(t), startPair(t)
 			mover := cluster.startImport(t, "--follow", isPrimary, "--from", p.primary.url)
 			mover.awaitReports(1)
-			run(t.Context(), p.primary, "SET lasting 1 EX 9000", "SET persisted 1 PX 900", "PERSIST persisted")
+			run(t.Context(), p.primary, "SET lasting 1 EX 9000", "SET persisted 1 PX 900", "PERSIST persisted", "HSET hash a 1 b 2")
 			run(t.Context(), p.replica, "REPLICAOF NO ONE") // So that the last check waits.
 			// The pause holds the expiry back until that check.
 			run(t.Context(), p.primary, "MULTI", "SET due 1", "PEXPIRE due 100", "CLIENT PAUSE 120000 WRITE", "EXEC")

@@ -100,8 +100,11 @@ func TestImportOfAFile(t *testing.T) {
 	}
 
 	must(t, cluster.redis.HSet(ctx, "hash:plain", "earlier", "1").Err())
-	cluster.startImport(t, "--from", sample).expect(1, "4 keys were left out", "imported and checked 16 keys",
-		`"stream": it is a stream`, `"elsewhere": it is in database 3`, `"fields:plain": it is a hash whose fields expire`)
+	cluster.startImport(t, "--from", sample).expect(1, "2 keys were left out", "imported and checked 18 keys",
+		`"stream": it is a stream`, `"elsewhere": it is in database 3`)
+	if got := cluster.redis.HPExpireTime(ctx, "fields:plain", "a").Val(); !slices.Equal(got, []int64{4102444800000}) {
+		t.Errorf("a field expires at %v", got)
+	}
 	if got := cluster.redis.HLen(ctx, "hash:plain").Val(); got != 2 {
 		t.Errorf("a hash that was replaced has %d fields", got)
 	}

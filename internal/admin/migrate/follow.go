@@ -32,6 +32,7 @@ type follower struct {
 	stored   keySet            // The keys whose values in Cascade came from the source.
 	recent   recentKeys
 	late     lateChanges // Since the last check began.
+	removals fieldRemovals
 }
 
 func (j *job) newFollower(p primary) *follower {

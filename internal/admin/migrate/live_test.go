@@ -86,6 +86,7 @@ func (s source) repeat(t testing.TB, n int, call string) {
 // In these, K is a key and N a number.
 var templates = strings.Split(`SET K N,SET K N EX 90N,SET K N KEEPTTL,SET K N NX,SET K N PX 1,SETEX K 90N N,MSET K N K N,GETSET K N,GETDEL K,DEL K K,INCR K,DECRBY K N,`+
 	`INCRBYFLOAT K 0.N,APPEND K N,SETRANGE K N x,EXPIRE K 90N,PEXPIRE K 2,PERSIST K,RENAME K K,COPY K K,HSET K N N N N,HDEL K N,HINCRBY K N N,HINCRBYFLOAT K N 0.N,`+
+	`HEXPIRE K 90N FIELDS 2 N N,HPEXPIRE K 1N FIELDS 1 N,HPERSIST K FIELDS 1 N,HSETEX K EX 90N FIELDS 1 N N,HSETEX K FNX PX 2N FIELDS 1 N N,HGETEX K EX 80N FIELDS 1 N,`+
 	`SADD K N N N,SREM K N,SPOP K,SMOVE K K N,SUNIONSTORE K K K,ZADD K N.N N N N,ZADD K GT N N,ZINCRBY K 0.N N,ZPOPMIN K,ZREMRANGEBYRANK K 0 -4,ZUNIONSTORE K 2 K K,GEOADD K N N N,PUBLISH K N,`+
 	`LPUSH K N N,RPUSH K N N N,LPOP K,RPOP K 2,LMOVE K K LEFT RIGHT,RPOPLPUSH K K,LREM K 0 N,LSET K 1 N,LINSERT K AFTER N N,LTRIM K 1 -1,LMPOP 2 K K LEFT COUNT 2`, ",")
 
@@ -102,7 +103,7 @@ func churn(t testing.TB, client redis.UniversalClient) (stop func()) {
 				for word := range strings.FieldsSeq(rest) {
 					if word == "K" {
 						word = fmt.Sprintf("{%d}%d", tag, random.IntN(3))
-					} else if word != "NX" {
+					} else if word != "NX" && word != "FNX" {
 						word = strings.ReplaceAll(word, "N", fmt.Sprint(random.IntN(9)))
 					}
 					name += " " + word
@@ -131,7 +132,13 @@ func contents(t *testing.T, servers ...*redis.Client) map[string]content {
 			case "string":
 				held.value += c.Get(ctx, key).Val()
 			case "hash":
-				held.value += fmt.Sprint(c.HGetAll(ctx, key).Val())
+				fields := c.HGetAll(ctx, key).Val()
+				held.value += fmt.Sprint(fields)
+				if names := slices.Sorted(maps.Keys(fields)); len(names) < 100 {
+					for _, left := range c.HTTL(ctx, key, names...).Val() {
+						held.value += fmt.Sprint(" ", left > 0)
+					}
+				}
 			case "set":
 				held.value += fmt.Sprint(c.SMembersMap(ctx, key).Val())
 			case "list":

@@ -52,6 +52,7 @@ type job struct {
 	Options
 	omissions   omissions
 	generations generations
+	fields      firstDeadlines
 	cutsOver    bool // The sources' writers must have stopped by the end.
 
 	compared *meeting // Within the last check.
@@ -64,6 +65,7 @@ type job struct {
 func newJob(o Options, sources int) *job {
 	j := &job{Options: o, omissions: omissions{out: o.Keys, named: map[xxh3.Uint128]struct{}{}}}
 	j.generations.of = map[shard.ID]shard.Position{}
+	j.fields.of = keySet{}
 	j.compared = newMeeting(sources)
 	j.loading.Store(int64(sources))
 	return j
@@ -156,6 +158,7 @@ func (j *job) copySnapshot(ctx context.Context, snapshot *io.SectionReader, skew
 	eachKey := func(visit rdb.Visitor) error {
 		return rdb.Read(snapshot, summary, func(key *rdb.Key) error {
 			key.ExpiresAt = skew.move(key.ExpiresAt)
+			skew.moveFields(key)
 			return visit(key)
 		})
 	}

@@ -57,6 +57,8 @@ func (r *replay) take(command value) error {
 	switch r.changes.Add(1); {
 	case name == "del", name == "unlink":
 		r.late.deletions++
+	case name == "hdel" && r.selected == r.Database && len(words) > 2:
+		r.removals.note(words, r.at)
 	case name == "pfcount": // A read, which caches its answer in the value.
 	case r.selected == r.Database, crosses(name):
 		r.late.write = words
@@ -64,7 +66,7 @@ func (r *replay) take(command value) error {
 	if slices.Contains(memberExpiring, name) {
 		return r.omissions.add(r.selected, command.at(1).text, "it is "+rdb.ExpiringMembers)
 	}
-	ops := translate(name, words, r.Level)
+	ops := translate(name, r.moveDeadline(name, words), r.Level)
 	if len(ops) == 0 || r.selected != r.Database {
 		question := []string{"COMMAND", "GETKEYS", name}
 		for _, word := range words[min(1, len(words)):] {
@@ -111,10 +113,11 @@ func (r *replay) repeat(op shard.Op) {
 			r.stored.add(op.Key, shard.WallTime(op.Number))
 		}
 	case shard.OpDelete:
-		if deadline := r.stored.deadline(op.Key); deadline > r.late.deletedUntil {
+		if deadline := r.stored.deadline(op.Key); deadline > r.late.deletedUntil && !r.removals.endWith(op.Key) {
 			r.late.deletedUntil, r.late.deletedKey = deadline, op.Key
 		}
 		r.stored.remove(op.Key)
+		r.fields.forget(op.Key)
 	}
 }
 
@@ -125,8 +128,10 @@ func (r *replay) finish(ctx context.Context) error {
 		return err
 	}
 	if err := r.round.commit(ctx, func(batch []shard.Op, results []int64, refusal error) error {
+		soon := r.Now() + shard.WallTime(expirySlack.Milliseconds())
 		for i, op := range batch {
-			if refusal != nil || op.Kind == shard.OpCheck && results[i] == 0 {
+			lapsed := r.fields.passedBy(op.Key, soon) && readsFields(&op)
+			if refusal != nil || op.Kind == shard.OpCheck && results[i] == 0 || lapsed {
 				r.stale[string(op.Key)] = struct{}{}
 				r.stored.add(op.Key, 0) // Its deletion may be what was refused.
 			}

@@ -106,7 +106,7 @@ func (s *shardCopy) expectRows(rows *backup.Rows, check func(expectation) error)
 			e.add(nil, p.Value, 0)
 		}
 		for _, m := range p.Members() {
-			e.add(m.Name, m.Value, m.Score)
+			e.addMember(m)
 		}
 		return err
 	})

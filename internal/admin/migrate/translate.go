@@ -20,7 +20,7 @@ func translate(name string, words [][]byte, level shard.Level) []shard.Op {
 		return as("mset", slices.Clone(words[1:])...)
 	case name == "smove" && len(words) == 4:
 		return append(as("srem", words[1], words[3]), as("sadd", words[2], words[3])...)
-	case name == "hsetex" && len(words) > 5 && command.Is(words[2], "keepttl") && command.Is(words[3], "fields"): // Redis 8 sends HINCRBYFLOAT so.
+	case name == "hsetex" && level < shard.Level5 && len(words) > 5 && command.Is(words[2], "keepttl") && command.Is(words[3], "fields"): // Redis 8 sends HINCRBYFLOAT so.
 		return as("hset", slices.Concat(words[1:2], words[5:])...)
 	}
 	call, bad := command.Parse(words)
@@ -31,7 +31,7 @@ func translate(name string, words [][]byte, level shard.Level) []shard.Op {
 		return translatePlan(call)
 	case (name == "lmove" || name == "rpoplpush") && call.Level <= level:
 		return translateMove(call)
-	case call.Command.Keys != command.OneKey, call.Has(command.Timed):
+	case call.Command.Keys != command.OneKey, call.Has(command.Timed) && !namesNoLifetime(name, words):
 		return nil // What else it depends on may differ here.
 	case call.Level > level, len(words) > shard.MaxBatchKeys:
 		return nil
@@ -53,6 +53,12 @@ func translateMove(call command.Call) []shard.Op {
 	pop := command.Call{Command: command.Named([]byte(name)), Keys: [][]byte{source}}
 	failingCheck := shard.Op{Kind: shard.OpCheck, Key: target, If: shard.IfVersion, Version: math.MaxInt64, Optional: true}
 	return append(amend(pop.Op(shard.RESP2)), failingCheck)
+}
+
+// namesNoLifetime reports a command on fields that gives them a deadline or none, and so means the same whenever it runs.
+func namesNoLifetime(name string, words [][]byte) bool {
+	plain := name == "hsetex" && (command.Is(words[2], "fields") || command.Is(words[2], "keepttl"))
+	return plain || deadlineWord(name, words) > 0
 }
 
 // translatePlan drops all conditions, since the source sends only commands that took effect.

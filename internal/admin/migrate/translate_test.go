@@ -38,7 +38,10 @@ func TestWhichCommandsAreRepeated(t *testing.T) {
 		"hincrbyfloat h a 1":              "",
 		"smove a b m":                     "check, command, check, command",
 		"hsetex h KEEPTTL FIELDS 1 a 1.5": "check, command",
-		"hsetex h PXAT 7 FIELDS 1 a 1":    "",
+		"hsetex h PXAT 7 FIELDS 1 a 1":    "check, command",
+		"hsetex h PX 7 FIELDS 1 a 1":      "",
+		"hpexpireat h 7 FIELDS 1 a":       "check, command",
+		"hexpire h 7 FIELDS 1 a":          "",
 		"rename a b":                      "",
 	} {
 		if got := describe(line, shard.Level5); got != want {

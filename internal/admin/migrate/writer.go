@@ -202,11 +202,18 @@ func (l *loader) store(ctx context.Context, key *rdb.Key) (err error) {
 // storeMembers sets the expiry last, or the first members could expire and the others stay for good.
 func (l *loader) storeMembers(ctx context.Context, key *rdb.Key) (unfit string, _ error) {
 	l.add(deletion(key.Name))
+	l.fields.forget(key.Name)
 	var members []command.Member
 	size := 0
 	for m := range key.Members {
 		if unfit = cmp.Or(tooLarge("a member's name", m.Name, shard.MaxKeyBytes), tooLarge("a member's value", m.Value, shard.MaxValueBytes)); unfit != "" {
 			return unfit, l.write(ctx, deletion(key.Name))
+		}
+		if m.HasLifetime() && l.Level < shard.Level5 {
+			return fmt.Sprintf("its fields expire, which needs feature level %d", shard.Level5), l.write(ctx, deletion(key.Name))
+		}
+		if l.stored != nil { // The import follows its source.
+			l.fields.note(key.Name, m.ExpiresAt)
 		}
 		own := len(key.Name) + len(m.Name) + len(m.Value) // The log repeats the key for each.
 		if size += own; len(members) == shard.MaxBatchKeys || size > batchBytes && len(members) > 0 {

@@ -1,6 +1,6 @@
 package rdb
 
-const expiringHash, expiringSet = "a hash whose fields expire", "a set whose members expire"
+const expiringSet = "a set whose members expire"
 
 // skipForeign passes a value that Cascade cannot hold, and says what it is. It returns nothing for an unknown encoding.
 func (r *reader) skipForeign(e encoding) string {
@@ -14,16 +14,9 @@ func (r *reader) skipForeign(e encoding) string {
 	case e == stream1, e == stream2, e == stream3, redis && (e == redisStream4 || e == redisStream5):
 		r.skipStream(e)
 		return "a stream"
-	case !redis && e == valkeyExpiringHash:
-		r.repeat(func() { r.skipStrings(2); r.skip(timeBytes) })
-		return expiringHash
 	case !redis && e == valkeyPathHash:
 		r.repeat(func() { r.skipStrings(1); r.repeat(func() { r.skipStrings(2) }) })
 		return "a path hash"
-	case redis && e == redisExpiringHash:
-		r.skip(timeBytes)
-		r.repeat(func() { r.skipLengths(1); r.skipStrings(2) })
-		return expiringHash
 	case redis && e == redisExpiringListpackSet:
 		r.skip(timeBytes)
 		r.skipStrings(1)

@@ -32,6 +32,9 @@ func describe(key *Key) string {
 		words[0] = key.Type.String()
 		for m := range key.Members {
 			words = append(words, strings.TrimSuffix(fmt.Sprintf("%s=%s/%v", m.Name, m.Value, m.Score), "/0"))
+			if m.HasLifetime() {
+				words[len(words)-1] += fmt.Sprint("@", int64(m.ExpiresAt))
+			}
 		}
 		slices.Sort(words[1:])
 	}
@@ -51,7 +54,7 @@ func TestSnapshotsOfRealServers(t *testing.T) {
 			"zset:packed": "zset 4=/3 a=/1.5 b=/-Inf d=/1e+300", "zset:plain": "zset a=/0.1 LONG=/+Inf", "list": "list 0=a 1=LONG", "stream": "a stream",
 		}
 		if server != "redis-6.2" {
-			want["fields:packed"], want["fields:plain"] = expiringHash, expiringHash
+			want["fields:packed"], want["fields:plain"] = "hash a=b@4102444800000", "hash a=LONG@4102444800000"
 		}
 		if server == "redis-8.8" {
 			want["array"] = "an array"
@@ -115,9 +118,9 @@ func TestAKeyWhoseMembersExpireInKeyDBIsForeign(t *testing.T) {
 	}
 }
 
-func TestAHashWhoseLastDeadlineHasGoneIsAHash(t *testing.T) {
+func TestAPackedFieldMayHaveNoDeadline(t *testing.T) {
 	const header, footer = "\x19\x00\x00\x00\x00\x00\x00\x00\x00\x0f\x0f\x00\x00\x00\x03\x00", "\xff\x0c\x00checksum"
-	for deadline, want := range map[string]string{"\x00": "hash a=b", "\x07": expiringHash} {
+	for deadline, want := range map[string]string{"\x00": "hash a=b", "\x07": "hash a=b@7"} {
 		var got string
 		err := ReadDump(new(Key), []byte(header+"\x81a\x02\x81b\x02"+deadline+"\x01"+footer), func(key *Key) error { got = describe(key); return nil })
 		if got != want || err != nil {

@@ -71,6 +71,9 @@ var layouts = map[encoding]layout{
 // visit reads all of a key's value, whether or not the visitor wants it.
 func (r *reader) visit(e encoding, key *Key, visit Visitor) error {
 	layout, unread := layouts[e]
+	if r.hasDeadlines(e) {
+		layout.holds, unread = shard.TypeHash, true
+	}
 	switch {
 	case unread:
 		key.Type, key.Members = layout.holds, func(yield func(command.Member) bool) {
@@ -80,8 +83,6 @@ func (r *reader) visit(e encoding, key *Key, visit Visitor) error {
 		}
 	case e == plainString:
 		key.Value = r.string()
-	case e == redisExpiringListpackHash && r.version < firstOfValkey:
-		r.packedHashWithDeadlines(key)
 	case (e == redisTemplateListpackHash || e == redisTemplateHash) && r.version < firstOfValkey:
 		r.hashOfTemplate(e, key)
 	default:
@@ -99,22 +100,41 @@ func (r *reader) visit(e encoding, key *Key, visit Visitor) error {
 	return cmp.Or(r.err, err)
 }
 
-// packedHashWithDeadlines reads a small hash in which a field has had a lifetime. Redis keeps that packing after the last one has gone.
-func (r *reader) packedHashWithDeadlines(key *Key) {
-	const wordsOfAField, noDeadline = 3, "0"
-	r.skip(timeBytes)
-	var members []command.Member
+// hasDeadlines reports the encoding of a hash in which a field has had a lifetime. Redis and Valkey number those differently.
+func (r *reader) hasDeadlines(e encoding) bool {
+	if r.version < firstOfValkey {
+		return e == redisExpiringHash || e == redisExpiringListpackHash
+	}
+	return e == valkeyExpiringHash
+}
+
+func (r *reader) fieldsWithDeadlines(e encoding, take func(command.Member)) {
+	if e == valkeyExpiringHash { // No deadline is -1.
+		r.repeat(func() {
+			take(command.Member{Name: r.string(), Value: r.string(), ExpiresAt: shard.WallTime(max(r.integer(timeBytes), 0))})
+		})
+		return
+	}
+	earliest := shard.WallTime(r.integer(timeBytes))
+	if e == redisExpiringHash { // Deadlines count from the earliest, which is 1.
+		r.repeat(func() {
+			var at shard.WallTime
+			if later := r.length(); later > 0 {
+				at = earliest + shard.WallTime(later-1)
+			}
+			take(command.Member{Name: r.string(), Value: r.string(), ExpiresAt: at})
+		})
+		return
+	}
+	const wordsOfAField = 3
 	for field := range slices.Chunk(r.unpack(listpack), wordsOfAField) {
-		if len(field) < wordsOfAField {
+		at, ok := command.ParseInteger(field[len(field)-1])
+		if len(field) < wordsOfAField || !ok || at < 0 {
 			r.fail(ErrDamaged)
 			return
-		} else if string(field[2]) != noDeadline {
-			key.Foreign = expiringHash
-			return
 		}
-		members = append(members, command.Member{Name: field[0], Value: field[1]})
+		take(command.Member{Name: field[0], Value: field[1], ExpiresAt: shard.WallTime(at)})
 	}
-	key.Type, key.Members = shard.TypeHash, slices.Values(members)
 }
 
 func (r *reader) readTemplate() {
@@ -151,6 +171,10 @@ func (r *reader) hashOfTemplate(e encoding, key *Key) {
 }
 
 func (r *reader) members(e encoding, take func(command.Member)) {
+	if r.hasDeadlines(e) {
+		r.fieldsWithDeadlines(e, take)
+		return
+	}
 	layout := layouts[e]
 	if layout.holds == shard.TypeList {
 		r.listMembers(e, take)

@@ -47,6 +47,8 @@ func (c *Command) Split(words [][]byte) (Call, *wire.Refusal) {
 		return Call{}, invalid("Cascade has only MEMORY USAGE key")
 	case c.Keys == UsageKey:
 		return Call{c, words[1:2], words[2:]}, nil
+	case c.Keys == WordAndKeys:
+		return Call{c, words[1:], words[:1]}, nil
 	case c.Keys == WholeDatabase:
 		return Call{c, [][]byte{{}}, words}, nil
 	case c.Keys == noKeys:
@@ -124,6 +126,8 @@ func (c *Command) fits(keys, arguments int) bool {
 		return arguments >= 1 && c.takes(words+1)
 	case UsageKey:
 		return keys == 1
+	case WordAndKeys:
+		return arguments == 1 && c.takes(words)
 	case WholeDatabase:
 		return keys == 1 && c.takes(words-1)
 	case ScriptKeys:

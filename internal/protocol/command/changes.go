@@ -1,8 +1,10 @@
 package command
 
 import (
+	"bytes"
 	"iter"
 	"slices"
+	"strconv"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -13,7 +15,11 @@ import (
 type Member struct {
 	Name, Value []byte
 	Score       float64
+	ExpiresAt   shard.WallTime // Of a field. Zero means never.
 }
+
+// HasLifetime reports a field that expires.
+func (m Member) HasLifetime() bool { return m.ExpiresAt != 0 }
 
 func (it item) member(kind shard.Type) Member {
 	switch kind {
@@ -54,6 +60,10 @@ func MemberOf(name, value []byte) (_ Member, ok bool) {
 	if isListElement(name) {
 		return ListMember(int64(placeIn(name)), value), true
 	}
+	if len(name) > hashBytes && name[0] == hashMark {
+		f := fieldOf(name, value)
+		return Member{Name: f.name, Value: f.value, ExpiresAt: f.deadline}, true
+	}
 	for kind, prefix := range memberPrefixes {
 		if prefix != nil && len(name) > hashBytes && name[0] == prefix[0] {
 			return itemOf(name, value).member(shard.Type(kind)), true
@@ -65,6 +75,13 @@ func MemberOf(name, value []byte) (_ Member, ok bool) {
 // AddOp returns an op that adds at least one member to a collection, or replaces those of the same names.
 func AddOp(key []byte, t shard.Type, members []Member) shard.Op {
 	call := Call{Keys: [][]byte{key}}
+	if slices.ContainsFunc(members, Member.HasLifetime) {
+		for _, m := range members {
+			call.Arguments = append(call.Arguments, m.Name, m.Value, strconv.AppendInt(nil, int64(m.ExpiresAt), 10))
+		}
+		call.Command = byName["cs.hput"]
+		return call.Op(shard.RESP2)
+	}
 	for _, m := range members {
 		switch t &^ shard.Large {
 		case shard.TypeHash, shard.TypeList:
@@ -129,6 +146,9 @@ func (c *Change) gather(effect shard.Effect) {
 	default:
 		member, _ := MemberOf(name, effect.Value)
 		c.Members = append(c.Members, member)
+		if last := len(c.Removed) - 1; name[0] == hashMark && last >= 0 && bytes.Equal(c.Removed[last], member.Name) {
+			c.Removed = c.Removed[:last] // A field moves when its lifetime changes.
+		}
 	}
 }
 
@@ -138,7 +158,8 @@ func (c *Change) Finish(effect shard.Effect) {
 		*c = Change{Effect: effect}
 		return
 	}
-	head := shard.Row{Value: effect.Value, Type: effect.Type}
+	head := shard.Row{Value: effect.Value, Type: effect.Type, ExpiresAt: effect.ExpiresAt}
+	effect.ExpiresAt = KeyDeadline(head)
 	c.Effect, c.Size, c.Whole = effect, Size(head), c.Whole || !effect.Type.IsLarge()
 	c.Value, c.Type, c.Members = nil, effect.Type&^shard.Large, slices.AppendSeq(c.Members, Members(head))
 }

@@ -62,19 +62,27 @@ var forms = map[string]string{
 	"cs.lscan":                  "KEY 0 count COUNT",
 
 	"get strlen getdel incr decr type ttl pttl expiretime pexpiretime persist": "STRING",
-	"rename renamenx copy":            "STRING TARGET",
-	"getrange substr bitcount":        "STRING COUNT COUNT",
-	"bitpos":                          "STRING 1 COUNT COUNT",
-	"memory":                          "usage STRING samples COUNT",
-	"getbit":                          "STRING COUNT",
-	"setbit":                          "STRING COUNT 1",
-	"setrange":                        "STRING COUNT VALUE",
-	"incrbyfloat":                     "STRING FLOAT",
-	"mget exists del unlink touch":    "[ STRING ]",
-	"set setnx getset append delifeq": "STRING VALUE",
-	"setex psetex":                    "STRING COUNT VALUE",
-	"getex":                           "STRING px COUNT",
-	"mset msetnx":                     "[ STRING VALUE ]",
+	"bitop":       "xor TARGET [ STRING ]",
+	"bitfield":    "STRING [ incrby i64 COUNT COUNT ]",
+	"bitfield_ro": "STRING [ get u63 COUNT ]",
+	"hgetdel hpersist httl hpttl hexpiretime hpexpiretime": "KEY fields REPEATS [ NAME ]",
+	"hexpire hpexpire hexpireat hpexpireat":                "KEY COUNT fields REPEATS [ NAME ]",
+	"hgetex":                                               "KEY px COUNT fields REPEATS [ NAME ]",
+	"hsetex":                                               "KEY px COUNT fields REPEATS [ NAME VALUE ]",
+	"cs.hput":                                              "KEY [ NAME VALUE COUNT ]",
+	"rename renamenx copy":                                 "STRING TARGET",
+	"getrange substr bitcount":                             "STRING COUNT COUNT",
+	"bitpos":                                               "STRING 1 COUNT COUNT",
+	"memory":                                               "usage STRING samples COUNT",
+	"getbit":                                               "STRING COUNT",
+	"setbit":                                               "STRING COUNT 1",
+	"setrange":                                             "STRING COUNT VALUE",
+	"incrbyfloat":                                          "STRING FLOAT",
+	"mget exists del unlink touch":                         "[ STRING ]",
+	"set setnx getset append delifeq":                      "STRING VALUE",
+	"setex psetex":                                         "STRING COUNT VALUE",
+	"getex":                                                "STRING px COUNT",
+	"mset msetnx":                                          "[ STRING VALUE ]",
 	"incrby decrby expire pexpire expireat pexpireat": "STRING COUNT",
 }
 
@@ -124,6 +132,9 @@ func drawWords(random *rand.Rand, name, form string) (words [][]byte, size int) 
 	}
 	repeats, longest := []int{1, 2, 999, 3990}[random.IntN(4)], slices.MaxFunc(drawn, func(a, b string) int { return len(a) - len(b) })
 	repeats = min(repeats, shard.MaxBatchBytes/2/len(longest))
+	if repeated := slices.Index(drawn, "]") - slices.Index(drawn, "[") - 1; repeated > 2 {
+		repeats = min(repeats, shard.MaxCommandWords/repeated-2)
+	}
 	add := func(some []string, repetition int) {
 		for _, word := range some {
 			word = strings.Replace(strings.Replace(word, "#", fmt.Sprint(repetition), 1), "REPEATS", fmt.Sprint(repeats), 1)

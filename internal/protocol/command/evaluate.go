@@ -35,6 +35,11 @@ type evaluation struct {
 	due      []shard.Row
 	size     int // Of the effects.
 
+	lapsed       []shard.Effect // See Scratch.
+	lapsedAt     [][2]int       // Where effects has those too, so that lookups see them.
+	lapsedFields int
+	unfinished   bool
+
 	runner   *Runner
 	reply    []byte // Of the present op.
 	elements Patch  // What effects[:patched] do.
@@ -61,6 +66,10 @@ type Scratch struct {
 	Visits int
 	// Due has the Key and Type of the rows that the last write took as absent because they were due.
 	Due []shard.Row
+	// Lapsed removes the fields that the last write found due. It must be logged before that write's own effects.
+	Lapsed []shard.Effect
+	// Unfinished says that more fields are due. The write is then void, and must be evaluated again once Lapsed is logged.
+	Unfinished bool
 }
 
 // Evaluate returns the effects and the outcome of ops, as the entry at position. They last until its next call.
@@ -79,7 +88,8 @@ func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now
 	for i := range ops {
 		e.reply = nil
 		result, failure := e.run(&ops[i])
-		s.Due, replyBytes = e.due, replyBytes+len(e.reply)
+		s.Due, s.Lapsed, s.Unfinished = e.due, e.lapsed, e.unfinished
+		replyBytes += len(e.reply)
 		if e.size > maxEffectBytes || e.lookedUp > shard.MaxLookupBytes || replyBytes > shard.MaxReplyBytes || s.Sparing && replyBytes > shard.MaxSparingReplyBytes {
 			failure = shard.EffectsTooLarge
 		}
@@ -98,6 +108,9 @@ func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now
 			replies = slices.Grow(replies, len(ops)-len(replies))[:len(ops)]
 			replies[i] = e.reply
 		}
+	}
+	for _, span := range slices.Backward(e.lapsedAt) {
+		e.effects = slices.Delete(e.effects, span[0], span[1])
 	}
 	return append(e.effects, e.messages...), shard.Outcome{Results: results, Replies: replies}
 }
@@ -145,6 +158,7 @@ func (e *evaluation) run(op *shard.Op) (int64, shard.Failure) {
 	var row shard.Row
 	if LooksUp(op) && (op.Kind != shard.OpCommand || op.If != shard.Always) { // A command looks for itself.
 		row = e.Row(op.Key)
+		row.ExpiresAt = KeyDeadline(row)
 	}
 	if !e.holds(op, row) {
 		if op.Optional {
@@ -197,13 +211,28 @@ func (e *evaluation) holds(op *shard.Op, row shard.Row) bool {
 		return true
 	case shard.IfString, shard.IfNoCollection:
 		return row.Type == shard.TypeString && (row.Exists() || op.If == shard.IfNoCollection)
-	case shard.IfPersistent, shard.IfExpiring:
-		return row.Exists() && (row.ExpiresAt == 0) == (op.If == shard.IfPersistent)
-	case shard.IfExtends:
-		return row.ExpiresAt != 0 && e.deadline(op) > row.ExpiresAt
 	default:
-		return row.Exists() && row.ExpiresAt == 0 && op.If == shard.IfShortens || row.ExpiresAt != 0 && e.deadline(op) < row.ExpiresAt
+		return row.Exists() && allowsDeadline(op.If, row.ExpiresAt, e.deadline(op))
 	}
+}
+
+// allowsDeadline tests a condition on the present deadline of a key or a field, which is zero if it has none.
+func allowsDeadline(condition shard.Condition, present, wanted shard.WallTime) bool {
+	switch condition {
+	case shard.Always:
+		return true
+	case shard.IfPersistent, shard.IfExpiring:
+		return (present == 0) == (condition == shard.IfPersistent)
+	case shard.IfExtends:
+		return present != 0 && wanted > present
+	default:
+		return present == 0 && condition == shard.IfShortens || present != 0 && wanted < present
+	}
+}
+
+// hasPassed reports that the time which an op names has come.
+func (e *evaluation) hasPassed(op *shard.Op) bool {
+	return op.Expiry == shard.ExpiryAfter && op.Number <= 0 || op.Expiry == shard.ExpiryAt && shard.WallTime(op.Number) <= e.now.Earliest
 }
 
 // deadline returns the time that an op names.
@@ -239,11 +268,14 @@ func (e *evaluation) Row(key []byte) shard.Row {
 	if e.lookedUp += len(row.Value); e.lookedUp > shard.MaxLookupBytes {
 		e.runner.Stop()
 	}
-	if row.Due(e.now.Earliest) {
-		e.due = append(e.due, shard.Row{Key: key, Type: row.Type})
-		return shard.Row{}
+	if !row.Due(e.now.Earliest) {
+		return row
 	}
-	return row
+	if head, timed := timedHeadOf(row); timed && (head.keyDeadline == 0 || head.keyDeadline > e.now.Earliest) {
+		return e.lapse(key, head)
+	}
+	e.due = append(e.due, shard.Row{Key: key, Type: row.Type})
+	return shard.Row{}
 }
 
 func (e *evaluation) index() {
@@ -274,11 +306,15 @@ func (e *evaluation) put(op *shard.Op, value []byte, holds shard.Type, old shard
 		effect.ExpiresAt = old.ExpiresAt
 	case shard.ExpiryAfter, shard.ExpiryAt:
 		effect.ExpiresAt = e.deadline(op)
-		if op.Expiry == shard.ExpiryAfter && op.Number <= 0 || op.Expiry == shard.ExpiryAt && effect.ExpiresAt <= e.now.Earliest {
+		if e.hasPassed(op) {
 			e.delete(op.Key, old)
 			return
 		}
 	case shard.ExpiryNever:
+	}
+	if head, timed := timedHeadOf(shard.Row{Type: holds, Value: value}); timed {
+		head.keyDeadline = effect.ExpiresAt
+		effect = head.effect(op.Key)
 	}
 	e.Apply(effect)
 }

@@ -41,7 +41,7 @@ var (
 
 // elementPrefixes returns those of all the elements of a large collection.
 func elementPrefixes(t shard.Type) [][]byte {
-	if t == shard.TypeSortedSet {
+	if t == shard.TypeSortedSet || t == shard.TypeHash {
 		return [][]byte{memberPrefixes[t], placePrefix}
 	}
 	if t == shard.TypeList {

@@ -89,11 +89,16 @@ func (r *Runner) updateField(update func(old []byte) ([]byte, *wire.Refusal)) *w
 		old = []byte("0")
 	}
 	value, bad := update(old)
-	if bad == nil {
-		c.replace(item{r.args[0], value}, old, found)
-		c.save()
+	if bad != nil {
+		return bad
 	}
-	return bad
+	if it := (item{r.args[0], value}); c.timed() {
+		c.updateField(it)
+	} else {
+		c.replace(it, old, found)
+	}
+	c.save()
+	return nil
 }
 
 func incrementField(r *Runner) *wire.Refusal {

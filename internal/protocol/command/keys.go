@@ -137,8 +137,7 @@ func planTTL(scale timeScale) planner {
 			if scale.expiry == shard.ExpiryAfter {
 				at = max(0, at-f.Now)
 			}
-			whole, part := int64(at)/scale.milliseconds, int64(at)%scale.milliseconds
-			o.Integer(whole + 2*part/scale.milliseconds) // To the nearest unit.
+			o.Integer(scale.nearest(at))
 		}
 	}
 	return func(c Call) (Plan, *wire.Refusal) {

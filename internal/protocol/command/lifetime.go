@@ -44,6 +44,12 @@ func (s timeScale) apply(op *shard.Op, word []byte, name string) *wire.Refusal {
 	return nil
 }
 
+// nearest rounds some milliseconds to the scale's unit.
+func (s timeScale) nearest(t shard.WallTime) int64 {
+	whole, part := int64(t)/s.milliseconds, int64(t)%s.milliseconds
+	return whole + 2*part/s.milliseconds
+}
+
 // applyPositive is apply for the commands that refuse zero and below.
 func (s timeScale) applyPositive(op *shard.Op, word []byte, name string) *wire.Refusal {
 	bad := s.apply(op, word, name)

@@ -22,7 +22,7 @@ type collection struct {
 
 	items []byte // Of a small one. They are the row's own until it has changed.
 	// Every place in a large sorted set is at or above floor, and below ceiling unless that is empty.
-	// They let a walk start past the deleted elements that trimming leaves.
+	// They let a walk start past the deleted elements that trimming leaves. For a hash's floor, see deadlines.go.
 	floor, ceiling []byte
 	loose          looseBounds
 }
@@ -46,7 +46,7 @@ func (c *collection) load(r *Runner, key []byte, kinds ...shard.Type) *wire.Refu
 	if !slices.Contains(kinds, row.Type&^shard.Large) {
 		return wire.ErrWrongType
 	}
-	c.kind, c.large, c.expiresAt = row.Type&^shard.Large, row.Type.IsLarge(), row.ExpiresAt
+	c.kind, c.large, c.expiresAt = row.Type&^shard.Large, row.Type.IsLarge(), KeyDeadline(row)
 	if c.size, c.items = cutCount(row.Value); c.large {
 		bounds, _ := cutItem(c.items)
 		c.floor, c.ceiling, c.items = bounds.name, bounds.value, nil
@@ -56,6 +56,15 @@ func (c *collection) load(r *Runner, key []byte, kinds ...shard.Type) *wire.Refu
 
 // get returns a member's value.
 func (c *collection) get(name []byte) (value []byte, found bool) {
+	if c.timed() {
+		f, found := c.getField(name)
+		return f.value, found
+	}
+	return c.getUntimed(name)
+}
+
+// getUntimed is get for a member that has no lifetime.
+func (c *collection) getUntimed(name []byte) (value []byte, found bool) {
 	r := c.runner
 	switch {
 	case !r.visit() || len(name) > shard.MaxKeyBytes:
@@ -121,7 +130,11 @@ func (c *collection) walk(w shard.Walk, visit func(item) bool) {
 	if w.Expect = min(w.Expect, left); left > 0 && !r.Stopped() {
 		r.source.Walk(c.key, w, func(name, value []byte) bool {
 			left--
-			return r.spend(1+len(value)/BytesPerVisit) && visit(itemOf(name, value)) && left > 0
+			it := itemOf(name, value)
+			if c.timed() {
+				it = fieldOf(name, value).item
+			}
+			return r.spend(1+len(value)/BytesPerVisit) && visit(it) && left > 0
 		})
 	}
 }
@@ -134,6 +147,15 @@ func (c *collection) put(it item) {
 
 // replace is put, given what get has just returned. Only a hash counts an equal value as a change, as in Redis.
 func (c *collection) replace(it item, old []byte, found bool) {
+	if c.timed() {
+		c.putField(field{item: it})
+	} else {
+		c.replaceUntimed(it, old, found)
+	}
+}
+
+// replaceUntimed is replace for a member that has no lifetime.
+func (c *collection) replaceUntimed(it item, old []byte, found bool) {
 	if found && c.kind != shard.TypeHash && bytes.Equal(old, it.value) || c.runner.Stopped() {
 		return
 	}
@@ -164,9 +186,15 @@ func (c *collection) replaceItem(it item) {
 		end = start
 	}
 	var room [128]byte
-	if c.splice(start, end, appendBytes(appendBytes(room[:0], it.name), it.value)); len(c.items) <= maxSmallBytes {
-		return
+	c.splice(start, end, appendBytes(appendBytes(room[:0], it.name), it.value))
+	if len(c.items) > maxSmallBytes {
+		c.enlarge()
 	}
+}
+
+// enlarge moves the items of a small collection to elements.
+func (c *collection) enlarge() {
+	c.splice(0, 0, nil) // The effects outlast the row's bytes.
 	c.runner.store.Apply(Clear(c.key))
 	eachItem(c.items, func(it item) bool {
 		c.putElements(it)
@@ -237,6 +265,9 @@ func (c *collection) drop(it item) {
 	} else if c.size--; !c.large {
 		_, start, end := c.find(it.name)
 		c.splice(start, end, nil)
+	} else if c.timed() {
+		f, _ := c.getField(it.name)
+		c.deleteElements(f)
 	} else if c.changeMember(shard.DeleteElement, item{name: it.name}); c.kind == shard.TypeSortedSet {
 		c.changePlace(shard.DeleteElement, it)
 	}
@@ -263,6 +294,8 @@ func (c *collection) save() {
 	case !c.changed:
 	case c.size == 0:
 		Delete(c.key, c.large, c.runner.store.Apply)
+	case c.timed():
+		c.runner.store.Apply(timedHead{c.size, bytes.Clone(c.floor), c.expiresAt}.effect(c.key))
 	default:
 		c.tighten()
 		head := shard.Effect{Kind: shard.Put, Key: c.key, Type: c.kind, ExpiresAt: c.expiresAt}

@@ -74,6 +74,7 @@ func (r *Runner) carryOut(plan Plan) *wire.Refusal {
 	}
 	for i, key := range plan.Reads {
 		found.Rows[i] = r.source.Row(key)
+		found.Rows[i].ExpiresAt = KeyDeadline(found.Rows[i])
 		if !r.visit() || !plan.SkipValues && !r.hold(item{value: found.Rows[i].Value}) {
 			return nil
 		}

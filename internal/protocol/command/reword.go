@@ -34,6 +34,8 @@ func Reword(command shard.Command, first []byte) []byte {
 		o.Array(2)
 		o.bulk(texts[0])
 		o.scoredTexts(texts[1:], true)
+	case name == "hgetex" || name == "hgetdel" || name == "bitfield":
+		o.withOwnNulls(first)
 	case name == "spop" && counted && dialect == shard.RESP3:
 		o.Buf = append([]byte{'~'}, first[1:]...)
 	case name == "spop" && counted:
@@ -65,6 +67,23 @@ func Texts(reply []byte) (texts [][]byte) {
 		reply = rest
 	}
 	return texts
+}
+
+// withOwnNulls writes a flat array of strings, numbers and nulls, which is given in either dialect.
+func (o *reply) withOwnNulls(array []byte) {
+	for len(array) > 0 {
+		end := bytes.IndexByte(array, '\n') + 1
+		n, _ := strconv.Atoi(string(array[1 : end-len("\r\n")]))
+		if array[0] == '$' && n >= 0 {
+			end += n + len("\r\n")
+		}
+		if array[0] == '_' || array[0] == '$' && n < 0 {
+			o.Null('$')
+		} else {
+			o.Buf = append(o.Buf, array[:end]...)
+		}
+		array = array[end:]
+	}
 }
 
 func (o *reply) scoreText(text []byte) {

@@ -21,6 +21,8 @@ type Store interface {
 	Source
 	Apply(effect shard.Effect)
 	run(op *shard.Op) (result int64, _ shard.Failure)
+	deadline(op *shard.Op) shard.WallTime
+	hasPassed(op *shard.Op) bool
 	// changedIn returns the names of the keys that it has changed in a database, and whether it has flushed that.
 	changedIn(shard.Database) (names map[string]bool, flushed bool)
 }

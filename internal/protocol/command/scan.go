@@ -74,7 +74,10 @@ func scan(kind shard.Type) action {
 	}
 }
 
-// pickPage ends only between two hashes. It returns the next, or zero at the end.
+// cursorOf returns the cursor just before a member, whether or not that has a lifetime.
+func cursorOf(name []byte) nameHash { return hashOf(name) &^ timedBit }
+
+// pickPage ends only between two cursors. It returns the next, or zero at the end.
 func (c *collection) pickPage(from nameHash, o scanOptions) (next nameHash) {
 	var last []byte
 	seen, bytes, steps := 0, 0, 0
@@ -82,8 +85,8 @@ func (c *collection) pickPage(from nameHash, o scanOptions) (next nameHash) {
 		if !c.large && hashOf(it.name) < from { // It has replaced a large one during the scan.
 			return true
 		}
-		if c.large && (seen >= o.count || bytes >= shard.MaxPageBytes || steps >= maxPageSteps) && hashOf(it.name) != hashOf(last) {
-			next = hashOf(it.name)
+		if c.large && (seen >= o.count || bytes >= shard.MaxPageBytes || steps >= maxPageSteps) && cursorOf(it.name) != cursorOf(last) {
+			next = cursorOf(it.name)
 			return false
 		}
 		last, seen, bytes = it.name, seen+1, bytes+len(it.name)+len(it.value)

@@ -107,11 +107,15 @@ func (p bitPlace) mask() byte { return 0x80 >> (p % 8) }
 
 func (p bitPlace) isSet(value []byte) bool { return int(p/8) < len(value) && value[p/8]&p.mask() != 0 }
 
+// redisBits is the length of Redis's longest string.
+const redisBits = 1 << 32
+
+var errBitOffset = invalid("bit offset is not an integer or out of range")
+
 func parseBitPlace(word []byte) (bitPlace, *wire.Refusal) {
-	const redisBits = 1 << 32
 	n, ok := ParseInteger(word)
 	if !ok || n < 0 || n >= redisBits {
-		return 0, invalid("bit offset is not an integer or out of range")
+		return 0, errBitOffset
 	}
 	return bitPlace(n), nil
 }

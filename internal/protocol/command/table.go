@@ -42,6 +42,7 @@ const (
 	OneAndCountedKeys // A destination, and then the same.
 	ScriptKeys        // A script, and then the same. There may be none.
 	UsageKey          // One, behind the word USAGE.
+	WordAndKeys       // They follow one argument.
 	WholeDatabase     // It names none, and concerns them all.
 	KeysAndTimeout    // The timeout is the last word.
 	TimeoutAndCountedKeys
@@ -104,6 +105,9 @@ var Commands = []Command{
 	{"setbit", 4, OneKey, shard.Level5, Writes, action(setBit)},
 	{"bitcount", -2, OneKey, shard.Level5, Reads, action(countBits)},
 	{"bitpos", -3, OneKey, shard.Level5, Reads, action(findBit)},
+	{"bitop", -4, WordAndKeys, shard.Level5, Writes, action(combineBits)},
+	{"bitfield", -2, OneKey, shard.Level5, Writes, action(accessBits)},
+	{"bitfield_ro", -2, OneKey, shard.Level5, Reads, action(accessBits)},
 
 	{"exists", -2, OnlyKeys, shard.Level5, Reads, looking(replyCount)},
 	{"touch", -2, OnlyKeys, shard.Level5, Reads, looking(replyCount)},
@@ -146,6 +150,19 @@ var Commands = []Command{
 	{"hstrlen", 3, OneKey, anyLevel, Reads, on(shard.TypeHash, measureField)},
 	{"hrandfield", -2, OneKey, anyLevel, Reads | Draws, drawMembers(shard.TypeHash, "withvalues")},
 	{"hscan", -3, OneKey, anyLevel, Reads, scan(shard.TypeHash)},
+	{"hgetdel", -5, OneKey, shard.Level5, Writes, onFields(errFieldCount, takeField)},
+	{"hexpire", -6, OneKey, shard.Level5, Writes | Timed, expireFields(inSeconds)},
+	{"hpexpire", -6, OneKey, shard.Level5, Writes | Timed, expireFields(inMilliseconds)},
+	{"hexpireat", -6, OneKey, shard.Level5, Writes | Timed, expireFields(atSeconds)},
+	{"hpexpireat", -6, OneKey, shard.Level5, Writes | Timed, expireFields(atMilliseconds)},
+	{"hpersist", -5, OneKey, shard.Level5, Writes, onFields(errFieldCount, persistField)},
+	{"hgetex", -5, OneKey, shard.Level5, Writes | Timed, action(getAndExpireFields)},
+	{"hsetex", -6, OneKey, shard.Level5, Writes | CountsChanges | Timed, action(setAndExpireFields)},
+	{"cs.hput", -5, OneKey, shard.Level5, Writes | Timed | Internal, on(shard.TypeHash, putTimedFields)},
+	{"httl", -5, OneKey, shard.Level5, Reads | Timed, tellLifetimes(inSeconds)},
+	{"hpttl", -5, OneKey, shard.Level5, Reads | Timed, tellLifetimes(inMilliseconds)},
+	{"hexpiretime", -5, OneKey, shard.Level5, Reads, tellLifetimes(atSeconds)},
+	{"hpexpiretime", -5, OneKey, shard.Level5, Reads, tellLifetimes(atMilliseconds)},
 
 	{"sadd", -3, OneKey, anyLevel, Writes | CountsChanges, on(shard.TypeSet, addToSet)},
 	{"srem", -3, OneKey, anyLevel, Writes | CountsChanges, on(shard.TypeSet, removeNamed)},

@@ -26,10 +26,39 @@ func (t *Term) Expire() {
 		return
 	}
 	t.node.spareExpiries -= max(0, len(keys)-maxExpiredKeys)
+	var hashes [][]byte // Only a large one's head says whether it is the key that is due, or some fields.
 	t.expire(slices.DeleteFunc(keys, func(due shard.Row) bool {
 		row, written := t.unappliedRow(due.Key)
-		return written && !row.Due(now) || t.reserves(due.Key)
+		if written && !row.Due(now) || t.reserves(due.Key) {
+			return true
+		}
+		if due.Type == largeHash || row.Type == largeHash {
+			hashes = append(hashes, due.Key)
+			return true
+		}
+		return false
 	}))
+	for some := range slices.Chunk(hashes[:min(len(hashes), maxHashesInATick)], hashesInAWrite) {
+		t.Write(&shard.Write{Ops: command.Looks(some)}, func(Result) {})
+	}
+}
+
+const (
+	largeHash = shard.TypeHash | shard.Large
+	// hashesInAWrite are reserved together while a worker reads them.
+	hashesInAWrite   = 32
+	maxHashesInATick = 32 * hashesInAWrite
+)
+
+// expireFound logs the end of the keys and fields that an evaluation has found due. It reports whether the evaluation stands.
+func (t *Term) expireFound(e *evaluation) (stands bool) {
+	s := &e.scratch
+	t.expire(s.Due)
+	if len(s.Lapsed) > 0 {
+		t.Append(shard.Draft{Effects: s.Lapsed})
+	}
+	tooLarge := e.outcome.Failure == shard.EffectsTooLarge // Another try would look up as much again.
+	return !s.Unfinished && (len(s.Due) == 0 || tooLarge)
 }
 
 // expire logs the deletion of keys that are due, in entries of their own.

@@ -65,8 +65,7 @@ func (t *Term) settle(r *request) (waiter, *wire.Refusal) {
 				return waiter{}, errOvertaken()
 			}
 			// The deletes of due keys come first, so that no later read or primary finds what this write did not.
-			t.expire(e.scratch.Due)
-			if len(e.scratch.Due) == 0 || e.outcome.Failure == shard.EffectsTooLarge { // Another try would look up as much again.
+			if t.expireFound(e) {
 				return t.log(w, e), nil
 			}
 		case uncheckedTime:

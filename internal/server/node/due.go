@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
+	commands "github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/protocol/core"
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
@@ -37,7 +38,7 @@ func (e expiring) holdsUp() bool { return e.keys != nil || e.unchecked != 0 || e
 func (r *reads) expiring(req *wire.Request, out *wire.Response, arrival shard.Instant) (due expiring) {
 	var then readTime
 	rows := out.Rows
-	if len(req.Queries) > 0 && len(out.Reached) > 0 {
+	if len(out.Reached) > 0 {
 		rows = slices.Concat(rows, out.Reached)
 	}
 	for i := range rows {
@@ -235,13 +236,11 @@ func (e *errands) take() (next *errand) {
 
 func (e *errands) run(n *node, id shard.ID) {
 	for next := e.take(); next != nil; next = e.take() {
-		checks := make([]shard.Op, 0, len(next.keys))
+		keys := make([][]byte, 0, len(next.keys))
 		for key := range next.keys {
-			// No key has this version. The last check fails the write, so that it logs nothing of its own.
-			checks = append(checks, shard.Op{Kind: shard.OpCheck, Key: []byte(key), If: shard.IfVersion, Version: math.MaxInt64, Optional: true})
+			keys = append(keys, []byte(key))
 		}
-		checks[len(checks)-1].Optional = false
-		req := wire.Request{Verb: wire.Change, Shard: id, Write: shard.Write{Ops: checks, Urgent: true}}
+		req := wire.Request{Verb: wire.Change, Shard: id, Write: shard.Write{Ops: commands.Looks(keys), Urgent: true}}
 		result := n.router.Do(context.Background(), &req, route.Plan{Timeout: maxReadWait})
 		next.position = result.Response.Position
 		e.failure.Store(result.Err)

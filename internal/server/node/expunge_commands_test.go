@@ -40,6 +40,8 @@ var (
 			[]string{"SETEX % 9999 x", "MSET % x", "CS.SET % x", "GETEX % PX 1", "GETSET % x", "GETDEL %", "DELIFEQ % @", "SET $ x; RENAME $ %", "SET % x GET"}},
 		{"HSET % m? x", []string{"HSET % @ @", "HMSET % @ @", "HSETNX % @ @", "CS.WRITE % ID @ DO HSET % @ @", "HINCRBY % @ 1", "HINCRBYFLOAT % @ 1", "HSET % @ @; RENAME % $; RENAMENX $ %"},
 			[]string{"HDEL % @", "HSET % @ x; HDEL % @", "MULTI; HGET % @; DEL %; EXEC"}},
+		{"HSET % m? x", []string{"HSETEX % EX 9999 FIELDS 1 @ @", "HSET % @ @; HEXPIRE % 9999 FIELDS 1 @", "HSETEX % EX 9999 FIELDS 1 @ @; HPERSIST % FIELDS 1 @"},
+			[]string{"HDEL % @", "HPEXPIRE % 1 FIELDS 1 @", "HEXPIREAT % 1 FIELDS 1 @", "HPEXPIREAT % 1 FIELDS 1 @", "HGETEX % PX 1 FIELDS 1 @", "HGETDEL % FIELDS 1 @"}},
 		{"SADD % m?", []string{"SADD % @", "SADD $ @; SMOVE $ % @", "SADD $ @; SUNIONSTORE % % $; DEL $", "SADD % @; SINTERSTORE % % %", "SADD % @; SDIFFSTORE % % $"},
 			[]string{"SREM % @", "SMOVE % $ @; DEL $", "SADD $ @; SDIFFSTORE % % $; DEL $", "SINTERSTORE % % $", "SPOP % 999"}},
 		{"ZADD % 1 m?", []string{"ZADD % 1 @", "ZINCRBY % 1 @", "ZADD % 1 @; ZRANGESTORE % % 0 -1", "ZADD % 1 @; ZUNIONSTORE % 1 %", "ZADD % 1 @; ZINTERSTORE % 1 %", "ZADD % 1 @; ZDIFFSTORE % 1 %"},
@@ -58,7 +60,7 @@ func erasureCases() []erasure {
 	for _, removal := range anyKeysRemovals {
 		cases = append(cases, erasure{"", "SETEX $ 9999 @", removal}, erasure{"HSET $ m? x", "HSET $ @ @", removal})
 	}
-	for _, store := range []string{"INCR $", "INCRBY $ 1", "DECR $", "DECRBY $ 1", "CS.INCRBY $ 1", "INCRBYFLOAT $ 1", "SETBIT $ 1 1"} {
+	for _, store := range []string{"INCR $", "INCRBY $ 1", "DECR $", "DECRBY $ 1", "CS.INCRBY $ 1", "INCRBYFLOAT $ 1", "SETBIT $ 1 1", "BITFIELD $ SET u8 0 1", "SET $ @; BITOP OR $ $"} {
 		cases = append(cases, erasure{"", store, "DEL $"})
 	}
 	for _, of := range typesScripts {

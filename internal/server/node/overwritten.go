@@ -185,9 +185,12 @@ type keptMember struct {
 	Value       *string `json:"value,omitempty"`
 	ValueBase64 []byte  `json:"value_base64,omitempty"`
 	Score       string  `json:"score,omitempty"` // Unless it is zero. JSON's numbers cannot be infinite.
+
+	ExpiresAt shard.WallTime `json:"expires_at_ms,omitempty"`
 }
 
 func keptMemberOf(m commands.Member) (kept keptMember) {
+	kept.ExpiresAt = m.ExpiresAt
 	if kept.Name, kept.NameBase64 = textOrBytes(m.Name); m.Value != nil {
 		kept.Value, kept.ValueBase64 = textOrBytes(m.Value)
 	} else if m.Score != 0 {

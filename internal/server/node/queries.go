@@ -66,9 +66,9 @@ func (r *reads) query(ctx context.Context, req *wire.Request, out *wire.Response
 		budget.Visits = sparingScriptVisits
 	}
 	rows, position, err := r.node.state.Read(req.Shard, req.Keys, out.Rows[:0], arena, &q.view, func() { q.run(req, budget) })
-	hideHeads(rows)
+	timed := hideHeads(rows, req.Keys)
 	asked := min(len(rows), len(req.Keys))
-	rows, out.Reached, q.expiring = rows[:asked], slices.Concat(rows[asked:], q.expiring), nil
+	rows, out.Reached, q.expiring = rows[:asked], slices.Concat(rows[asked:], timed, q.expiring), nil
 	switch {
 	case errors.Is(err, state.ErrUnsteady):
 		out.Refusal = *wire.Refuse(wire.Overloaded, "%v; declare a script's keys, or use SCAN", err)
@@ -176,11 +176,22 @@ func (q *querier) answer(key []byte, query shard.Command) []byte {
 // maxQueryBytes leaves one reply of the largest size room for its framing.
 const maxQueryBytes = 2 * shard.MaxBatchBytes
 
-// hideHeads keeps the stored form of a collection from ever being taken for a string.
-func hideHeads(rows []shard.Row) {
+// hideHeads keeps the stored form of a collection from ever being taken for a string, and shows each key's own deadline.
+// It returns the hashes in which a field is due sooner, for the read to check (R5). The first rows may be those of some keys.
+func hideHeads(rows []shard.Row, keys [][]byte) (timed []shard.Row) {
 	for i := range rows {
-		if rows[i].Type != shard.TypeString {
-			rows[i].Value = nil
+		row := &rows[i]
+		if row.Type == shard.TypeString {
+			continue
 		}
+		if own := command.KeyDeadline(*row); own != row.ExpiresAt {
+			timed = append(timed, shard.Row{Key: row.Key, ExpiresAt: row.ExpiresAt})
+			if i < len(keys) {
+				timed[len(timed)-1].Key = keys[i]
+			}
+			row.ExpiresAt = own
+		}
+		row.Value = nil
 	}
+	return timed
 }

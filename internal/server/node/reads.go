@@ -152,7 +152,7 @@ func (r *reads) tryInto(req *wire.Request, arrival shard.Instant, out *wire.Resp
 func (r *reads) fill(ctx context.Context, req *wire.Request, out *wire.Response, arena *state.Arena) bool {
 	var err error
 	arena.Reset()
-	out.Call, out.Verb, out.Refusal = req.Call, req.Verb, wire.Refusal{}
+	out.Call, out.Verb, out.Refusal, out.Reached = req.Call, req.Verb, wire.Refusal{}, nil
 	switch {
 	case req.Verb == wire.Get && len(req.Queries) > 0:
 		out.Rows, out.Position, err = r.query(ctx, req, out, arena)
@@ -160,10 +160,10 @@ func (r *reads) fill(ctx context.Context, req *wire.Request, out *wire.Response,
 		err = r.list(req, out)
 	case req.Verb == wire.Get:
 		out.Rows, out.Position, err = r.node.state.Get(req.Shard, req.Keys, out.Rows[:0], arena)
-		hideHeads(out.Rows)
+		out.Reached = hideHeads(out.Rows, req.Keys)
 	default:
 		out.Rows, out.Position, err = r.node.state.Scan(req.Shard, req.Range, out.Rows[:0], arena)
-		hideHeads(out.Rows)
+		out.Reached = hideHeads(out.Rows, nil)
 	}
 	if errors.Is(err, state.ErrTooLarge) {
 		out.Refusal = *wire.Refuse(wire.TooLarge, "the values pass %d bytes; ask for fewer keys", shard.MaxBatchBytes)

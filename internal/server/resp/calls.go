@@ -16,6 +16,7 @@ var keySpans = [...]keySpan{
 	command.OneKey: oneKey, command.TwoKeys: {1, 2, 1}, command.OnlyKeys: allKeys, command.KeyPairs: {1, -1, 2},
 	command.CountedKeys: {2, 2, 1}, command.OneAndCountedKeys: oneKey, command.ScriptKeys: {3, 3, 1}, command.UsageKey: {2, 2, 1},
 	command.KeysAndTimeout: {1, -2, 1}, command.TimeoutAndCountedKeys: {3, 3, 1},
+	command.WordAndKeys: {2, -1, 1},
 }
 
 func keyCommands() (table []handler) {
@@ -44,7 +45,9 @@ func keyCommands() (table []handler) {
 
 // startCall starts a command that hasStep.
 func (c *conn) startCall(cmd *handler, a args) {
-	if s, bad := c.stepOf(cmd, a.clone()); bad != nil {
+	if c.parser.parted {
+		c.startInParts(cmd, a[1])
+	} else if s, bad := c.stepOf(cmd, a.clone()); bad != nil {
 		c.fail(bad)
 	} else if len(s.keys)+len(s.ops) == 0 {
 		c.replyInTurn(func(o *output) { s.reply(o, nil) })

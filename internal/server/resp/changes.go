@@ -3,6 +3,7 @@ package resp
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/protocol/command"
@@ -80,9 +81,14 @@ func parseTag(word []byte) ([]byte, *wire.Refusal) {
 }
 
 // members writes what a change did to a collection: its type and size, whether all of its
-// members follow, those that were stored, and those that were removed.
+// members follow, those that were stored, and those that were removed. If a stored field has a lifetime, all their deadlines follow.
 func (o *output) members(change *command.Change) {
-	o.Array(5)
+	timed := slices.ContainsFunc(change.Members, command.Member.HasLifetime)
+	if timed {
+		o.Array(6)
+	} else {
+		o.Array(5)
+	}
 	o.Text(change.Type.String())
 	o.Integer(int64(change.Size))
 	if change.Whole {
@@ -100,6 +106,12 @@ func (o *output) members(change *command.Change) {
 	o.Array(len(change.Removed))
 	for _, name := range change.Removed {
 		o.Bulk(name)
+	}
+	if timed {
+		o.Array(len(change.Members))
+		for _, m := range change.Members {
+			o.Integer(int64(m.ExpiresAt))
+		}
 	}
 }
 

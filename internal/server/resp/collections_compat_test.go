@@ -29,6 +29,12 @@ const (
 	hashForms = "HSET h m v|HSET h m v m v m v|HMSET h m v m|HMSET h m v|HSETNX h m v|HGET h m|HMGET h m m|~HGETALL h|~HKEYS h|~HVALS h|HLEN h|HEXISTS h m|" +
 		"HSTRLEN h m|HDEL h m m|HINCRBY h m v|HINCRBY h m n|HINCRBYFLOAT h m score|~HRANDFIELD h all|~HRANDFIELD h all WITHVALUES|" +
 		"~HSCAN h 0 COUNT 9999 scanning|HSCAN h x"
+	fieldForms = "HEXPIREAT h t FIELDS 2 m m|HEXPIREAT h t f FIELDS two m m|HPEXPIREAT h moment f f FIELDS 1 m|HEXPIRE h over f FIELDS 1 m|HPEXPIRE h over FIELDS 2 m m|" +
+		"HPERSIST h FIELDS two m m|HEXPIRETIME h FIELDS two m m|HPEXPIRETIME h FIELDS 3 m m m|HTTL h FIELDS 1 absent|HPTTL h FIELDS two absent absent|HGETDEL h FIELDS two m m|" +
+		"HGETEX h until FIELDS two m m|HGETEX h until until FIELDS 1 m|HSETEX h until FIELDS 2 m v m v|HSETEX h setting until setting FIELDS two m v m v|HSETEX h PXAT moment FIELDS 1 m v"
+	bitForms = "BITOP logic any any|BITOP logic any any k|BITOP logic bits any bits|BITOP NOT bits k|GET bits|BITFIELD bits|BITFIELD k GET width offset|" +
+		"BITFIELD_RO bits GET width offset GET width offset|BITFIELD_RO bits SET width offset v|BITFIELD bits overflow SET width offset amount GET width offset|" +
+		"BITFIELD bits overflow INCRBY width offset amount overflow INCRBY width offset amount|BITFIELD any SET width offset"
 	setForms = "SADD s m|SADD s m m m m|SADD s m m m m|SREM s m m|SCARD s|SISMEMBER s m|SMISMEMBER s m m|~SMEMBERS s|~SRANDMEMBER s all|SMOVE s s m|" +
 		"~SSCAN s 0 COUNT 9999 scanning|~SINTER s s|~SUNION s s s|~SDIFF s s|SUNIONSTORE s s s|SINTERCARD two s s|SINTERCARD 2 s s LIMIT n"
 	sortedForms = "ZADD z score m|ZADD z n m n m n m n m|ZADD z n m n m n m n m|ZADD z n m n m n m n m|ZADD z adding score m|ZADD z adding adding score m|" +
@@ -77,8 +83,8 @@ func newCollectionDraw(seed uint64) *collectionDraw {
 		members = append(members, string(letter), string(letter)+strings.Repeat("x", 1+int(seed%3)*150))
 	}
 	for word, choices := range map[string]string{
-		"h": mostly("@h1|@h2"), "s": mostly("@s1|@s2"), "z": mostly("@z1|@z2"), "zs": mostly("@z1|@z2|@s1"), "l": mostly("@l1|@l2"), "lex": own("@lex"), "any": own("@any"),
-		"k": own("@h1|@h2|@s1|@s2|@z1|@z2|@l1|@l2|@lex|@any"), "m": strings.Join(members, "|"),
+		"h": mostly("@h1|@h2"), "s": mostly("@s1|@s2"), "z": mostly("@z1|@z2"), "zs": mostly("@z1|@z2|@s1"), "l": mostly("@l1|@l2"), "lex": own("@lex"), "any": own("@any"), "bits": own("@bits"),
+		"k": own("@h1|@h2|@s1|@s2|@z1|@z2|@l1|@l2|@lex|@any|@bits"), "m": strings.Join(members, "|"),
 		"v":         `0|1|-7|x|""|007|1.5|9223372036854775807`,
 		"n":         "0|0|1|2|3|5|8|12|-1|-1|-2|-4|-9|99|-99",
 		"score":     `0|1|2|-3|0.1|2.5|-.5|1e3|1e-5|1.25e-9|1e17|3e22|123456789.123456789|1700000000123|inf|-inf|+Infinity|nan|x|""|1e999999|1_0`,
@@ -101,10 +107,19 @@ func newCollectionDraw(seed uint64) *collectionDraw {
 		"unit":      "|BIT|byte|BAD",
 		"replacing": "|REPLACE|BAD",
 		"pattern":   "*|*1|c[0-9]*h?|cascade*",
+		"moment":    "8000000000000|8000000000499|8500000000500|9000000000000|9000000000000|1|-1",
+		"over":      "0|0|-1|x|9223372036854775807",
+		"until":     "||PERSIST|KEEPTTL|KEEPTTL|EXAT 8000000000|PXAT 9000000000000|EXAT 8500000000|EX 0|PX -1|PXAT 1|EX|BAD",
+		"setting":   "||NX|XX|FNX|FXX",
+		"logic":     "AND|or|XOR|NOT|BAD",
+		"width":     "u1|u4|i5|u8|i8|i16|u31|u63|i64|i64|u64|i0|x",
+		"offset":    "0|0|3|7|#0|#1|61|-1|x",
+		"amount":    "0|1|-1|7|100|-200|70000|9223372036854775807|-4611686018427387904|x", // Valkey's SET saturates the least integer to the greatest.
+		"overflow":  "|OVERFLOW WRAP|OVERFLOW SAT|overflow sat|OVERFLOW FAIL|OVERFLOW FAIL|OVERFLOW BAD",
 		"o":         "NX|XX|KEEPTTL",
 		"t":         "8000000000|9000000000",
 		"f":         "NX|XX|GT|LT",
-		"form":      strings.Repeat(strings.Join([]string{hashForms, setForms, sortedForms, listForms, otherForms, ""}, "|"), 3) + drasticForms + further,
+		"form":      strings.Repeat(strings.Join([]string{hashForms, fieldForms, bitForms, setForms, sortedForms, listForms, otherForms, ""}, "|"), 3) + drasticForms + further,
 	} {
 		d.choices[word] = strings.Split(choices, "|")
 	}

@@ -59,6 +59,17 @@ const collectionScript = `
 	CS.DELTAG @                          => [# #]
 	EXISTS @h @z @s @l                   => :0`
 
+// fieldScript shows that a field's deadline is never taken for its key's.
+const fieldScript = `
+	HSETEX @h PXAT 8000000000000 FIELDS 2 a 1 b 2 => :1
+	TTL @h                                        => :-1
+	TTL @h                                        => :-1
+	CS.CHANGES TAG @ AFTER 0                      => [[[# 'members' '@h' ['hash' :2 'whole' ['a' '1' 'b' '2'] [] [:8000000000000 :8000000000000]] :0]...
+	PEXPIREAT @h 9000000000000 NX                 => :1
+	PEXPIRETIME @h                                => :9000000000000
+	CS.HPUT @h a 1 0                              => -ERR unknown command...
+	HPEXPIRE @h 1 FIELDS 1 a                      => [:1]`
+
 func TestCollections(t *testing.T) {
 	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 4, Shards: testShards, GatewaysPerRegion: 1})
 	for i, addr := range []string{cluster.Nodes[3].RESP, cluster.Gateways[0].RESP} {
@@ -72,6 +83,10 @@ func TestCollections(t *testing.T) {
 			c.play(fmt.Sprintf("SADD %s a %sx => -TOOLARGE...\nSADD %[1]s a %[2]s => :2\nPEXPIRE %[1]s 1 => :1", tag, long))
 			eventually(t, "a large set expires", func() bool { return c.do("SCARD %s", tag) == ":0" })
 			c.play(fmt.Sprintf("SADD %s b %s => :2\nSISMEMBER %[1]s a => :0\nTTL %[1]s => :-1", tag, long))
+
+			c.play(strings.ReplaceAll(fieldScript, "@", "{fields"+tag+"}"))
+			eventually(t, "a field expires", func() bool { return c.do("HLEN {fields%s}h", tag) == ":1" })
+			c.play(strings.ReplaceAll("HGETALL @h => ['b' '2']\nPEXPIRETIME @h => :9000000000000", "@", "{fields"+tag+"}"))
 		}
 	}
 }

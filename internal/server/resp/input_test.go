@@ -25,9 +25,9 @@ func TestOversizedCommandsLeaveTheConnectionUsable(t *testing.T) {
 		"read key":   {"GET", full[:shard.MaxKeyBytes+1]},
 		"batch":      {"MSET", "k", full, "k", full, "k", full, "k", full},
 		"frame":      {"MSET", "k", full, "k", full, "k", full, "k", full, "k", full},
-		"keys":       append([]string{"DEL"}, slices.Repeat([]string{"k"}, shard.MaxBatchKeys+1)...),
-		"read keys":  append([]string{"MGET"}, slices.Repeat([]string{"a", "b"}, shard.MaxBatchKeys)...),
-		"many words": append([]string{"DEL"}, slices.Repeat([]string{"k"}, maxArgs)...),
+		"keys":       append([]string{"DEL"}, slices.Repeat([]string{"k"}, maxPartedKeys+1)...),
+		"read keys":  append([]string{"MGET"}, slices.Repeat([]string{"a", "b"}, maxPartedKeys)...),
+		"many words": append([]string{"SADD"}, slices.Repeat([]string{"k"}, maxArgs)...),
 	} {
 		c.send(encode(words...))
 		c.expect(name, c.receive(), "-TOOLARGE ...")

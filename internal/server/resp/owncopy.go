@@ -200,6 +200,9 @@ func (t *turn) findRow(m *member, r *heldRead, at int) bool {
 		}
 		return false
 	}
+	if p.Type == shard.TypeHash|shard.Large && p.ExpiresAt != 0 { // That may be the deadline of a field.
+		return false
+	}
 	if p.Type != shard.TypeString { // The stored form of a collection must never be taken for a string.
 		p.Value = nil
 	}

@@ -47,6 +47,7 @@ type parseStatus uint8
 const (
 	needMore  parseStatus = iota // The bytes end inside a command.
 	parsed                       // parser.args holds a command, or nothing for an empty one.
+	inParts                      // parser.args holds the name of a command with many keys, and its keyList.
 	oversized                    // parser.problem refuses a command, whose rest will be skipped.
 	malformed                    // parser.problem says why the stream cannot go on.
 )
@@ -65,6 +66,7 @@ type parser struct {
 	spans     []span
 	scanned   int  // Bytes of the current command that are understood.
 	argsLeft  int  // Arguments whose header is still to come.
+	parted    bool // The current command, or else the last, is inParts. Only its name has a span.
 	skipping  bool // The current command was refused.
 	skipBytes int  // What is left of the argument being skipped.
 }
@@ -78,6 +80,7 @@ func (p *parser) next(buf []byte) (used int, status parseStatus) {
 	case len(buf) == 0:
 		return 0, needMore
 	case buf[0] != '*':
+		p.parted = false
 		return p.inline(buf)
 	case p.scanned > 0:
 		return p.arguments(buf)
@@ -86,14 +89,14 @@ func (p *parser) next(buf []byte) (used int, status parseStatus) {
 	if status != parsed {
 		return 0, status
 	}
-	p.scanned, p.argsLeft, p.spans = size, count, p.spans[:0]
+	p.scanned, p.argsLeft, p.spans, p.parted = size, count, p.spans[:0], false
 	return p.arguments(buf)
 }
 
 func (p *parser) arguments(buf []byte) (int, parseStatus) {
 	for ; p.argsLeft > 0; p.argsLeft-- {
-		if count := len(p.spans) + p.argsLeft; count > maxArgs && len(p.spans) > 0 && !p.takesMany(buf, count) { // The name comes first.
-			return p.refuse(buf, wire.Refuse(wire.TooLarge, "a command has %d arguments; a batch may have %d keys", count, shard.MaxBatchKeys))
+		if count := len(p.spans) + p.argsLeft; count > maxArgs && len(p.spans) > 0 && !p.parted && !p.takesMany(buf, count) { // The name comes first.
+			return p.refuse(buf, wire.Refuse(wire.TooLarge, "a command has %d words; the limit is %d, and MGET, EXISTS and DEL may have %d keys", count, maxArgs, maxPartedKeys))
 		}
 		length, size, status := p.header(buf[p.scanned:], '$', maxSkippedBytes)
 		if status != parsed {
@@ -104,6 +107,8 @@ func (p *parser) arguments(buf []byte) (int, parseStatus) {
 		switch {
 		case length > maxArgBytes:
 			return p.refuse(buf, wire.Refuse(wire.TooLarge, "an argument has %d bytes; the limit is %d", length, maxArgBytes))
+		case p.parted && length > shard.MaxKeyBytes:
+			return p.refuse(buf, wire.Refuse(wire.TooLarge, "a key has %d bytes; the limit is %d", length, shard.MaxKeyBytes))
 		case end > maxCommandBytes:
 			return p.refuse(buf, wire.Refuse(wire.TooLarge, "a command may hold %d bytes of keys and values", shard.MaxBatchBytes))
 		case end+2 > len(buf):
@@ -111,7 +116,12 @@ func (p *parser) arguments(buf []byte) (int, parseStatus) {
 		case buf[end] != '\r' || buf[end+1] != '\n':
 			return 0, p.fail("an argument is longer than it declared")
 		}
-		p.spans, p.scanned = append(p.spans, span{start, end}), end+2
+		p.scanned = end + 2
+		if !p.parted {
+			p.spans = append(p.spans, span{start, end})
+			keys := p.argsLeft - 1
+			p.parted = keys > shard.MaxBatchKeys && len(p.spans) == 1 && keys <= maxPartedKeys && runsInParts(buf[start:end])
+		}
 	}
 	p.args = p.args[:0]
 	for _, s := range p.spans {
@@ -119,6 +129,10 @@ func (p *parser) arguments(buf []byte) (int, parseStatus) {
 	}
 	used := p.scanned
 	p.scanned = 0
+	if p.parted {
+		p.args = append(p.args, buf[p.spans[0].end+2:used:used])
+		return used, inParts
+	}
 	return used, parsed
 }
 

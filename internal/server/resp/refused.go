@@ -17,11 +17,10 @@ import (
 var missing = map[string]string{
 	"streams; CS.CHANGES follows a tag's writes": "xadd xread xreadgroup xrange xrevrange xlen xdel xtrim xack xgroup xpending xclaim xautoclaim xinfo xsetid",
 	"functions; use EVAL":                        "function fcall_ro",
-	"lifetimes for single fields":                "hexpire hpexpire hexpireat hpexpireat httl hpttl hexpiretime hpexpiretime hpersist hgetex hsetex",
 	"commands across databases":                  "flushall move swapdb",
 	"HyperLogLogs":                               "pfadd pfcount pfmerge",
 	"geographic commands":                        "geoadd geodist geohash geopos georadius georadiusbymember geosearch geosearchstore",
-	"such command; COMMAND LIST shows what it has": "acl bgrewriteaof bgsave bitfield bitfield_ro bitop debug dump hgetdel lastsave latency lcs migrate module " +
+	"such command; COMMAND LIST shows what it has": "acl bgrewriteaof bgsave debug dump lastsave latency lcs migrate module " +
 		"monitor object psync pubsub randomkey replicaof restore save shutdown slaveof sort sort_ro sync",
 }
 

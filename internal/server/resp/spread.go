@@ -1,10 +1,10 @@
 package resp
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
-	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -183,12 +183,29 @@ func (c *conn) spreadInFlow(keys [][]byte, options readOptions, reply func(*outp
 
 // startSpreadDelete deletes keys of several shards, with one write for each shard.
 func (c *conn) startSpreadDelete(ops []shard.Op) {
-	if len(ops) > shard.MaxBatchKeys {
-		c.fail(errManyKeys(len(ops)))
+	jobs, bad := c.splitDeletes(ops)
+	if bad != nil {
+		c.fail(bad)
 		return
 	}
+	if c.order == acrossShards {
+		c.settle()
+		c.shared.end()
+		defer c.settle()
+	}
+	c.push(&ticket{jobs: jobs, reply: func(o *output) {
+		var sum deletionSum
+		sum.add(jobs)
+		sum.reply(o)
+	}})
+}
+
+// splitDeletes returns a write for each shard.
+func (c *conn) splitDeletes(ops []shard.Op) (jobs []*job, _ *wire.Refusal) {
+	if len(ops) > shard.MaxBatchKeys {
+		return nil, errManyKeys(len(ops))
+	}
 	shards, byShard := c.server.opts.Shards, map[shard.ID]*job{}
-	var jobs []*job
 	for _, op := range ops {
 		id := op.Shard(shards)
 		if byShard[id] == nil {
@@ -199,16 +216,10 @@ func (c *conn) startSpreadDelete(ops []shard.Op) {
 	}
 	for _, j := range jobs {
 		if bad := j.step.check(j.shard, shards); bad != nil {
-			c.fail(bad)
-			return
+			return nil, bad
 		}
 	}
-	if c.order == acrossShards {
-		c.settle()
-		c.shared.end()
-		defer c.settle()
-	}
-	c.push(&ticket{jobs: jobs, reply: func(o *output) { replyDeleted(o, jobs) }})
+	return jobs, nil
 }
 
 // onlyDeletes reports that the step is that of DEL or UNLINK.
@@ -216,19 +227,32 @@ func (s *step) onlyDeletes() bool {
 	return len(s.keys) == 0 && !slices.ContainsFunc(s.ops, func(op shard.Op) bool { return op.Kind != shard.OpDelete })
 }
 
-// replyDeleted gives an error that promises that nothing was written only if that holds in every shard.
-func replyDeleted(o *output, jobs []*job) {
-	var all result
-	wrote := false
+// deletionSum is what has come of the writes of one DEL.
+type deletionSum struct {
+	deleted int64
+	refusal *wire.Refusal // The first.
+	wrote   bool          // Some write may have taken effect.
+}
+
+func (s *deletionSum) add(jobs []*job) {
 	for _, j := range jobs {
 		r := &j.result
-		if all.numbers = append(all.numbers, r.numbers...); all.refusal == nil {
-			all.refusal = r.refusal
+		for _, n := range r.numbers {
+			s.deleted += n
 		}
-		wrote = wrote || r.refusal == nil || r.refusal.Code == wire.Unknown
+		s.refusal = cmp.Or(s.refusal, r.refusal)
+		s.wrote = s.wrote || r.refusal == nil || r.refusal.Code == wire.Unknown
 	}
-	if all.refusal != nil && wrote {
-		all.refusal = wire.Refuse(wire.Unknown, "only some of the keys may have been deleted: %s", all.refusal.Reason)
+}
+
+// reply gives an error that promises that nothing was written only if that holds in every shard.
+func (s *deletionSum) reply(o *output) {
+	switch {
+	case s.refusal == nil:
+		o.Integer(s.deleted)
+	case s.wrote:
+		o.refusal(wire.Refuse(wire.Unknown, "only some of the keys may have been deleted: %s", s.refusal.Reason))
+	default:
+		o.refusal(s.refusal)
 	}
-	(&step{planned: command.ReplySum}).answer(o, &all)
 }

@@ -105,7 +105,7 @@ func Scenarios() []Scenario {
 	}
 	attended := Scenario{"lone-recover", "as lone-survivor after a loss of power, and an operator runs recover", oneRegion, (*nemesis).loneRecover}
 	twoOld := Scenario{"two-disk-rollback", "two members' disks go back in place, past writes that nobody else has heard of", oneSyncSet(1), (*nemesis).twoDiskRollback}
-	return slices.Concat(general, single, named, operations, disasters, rollbacks, writeRules, forwarding, throughGateways, withHomes, []Scenario{attended, twoOld})
+	return slices.Concat(general, single, named, operations, disasters, rollbacks, writeRules, forwarding, throughGateways, withHomes, ofLibraries, []Scenario{attended, twoOld})
 }
 
 // Find looks a scenario up by name.

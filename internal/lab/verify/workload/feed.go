@@ -153,7 +153,7 @@ func (d *respDriver) changes(ctx context.Context, feed *cascade.Feed) (page []ca
 		return nil, err
 	}
 	for _, c := range r.list[0].list {
-		if c.is(":$$*:") { // A recorder's own keys hold no collection.
+		if c.is(":$$*:") || c.is(":$$*::") || c.is(":$$$::") { // A recorder's own keys hold no collection, and are in database 0.
 			continue
 		}
 		if !c.is(":$$$:") || changeKinds[string(c.list[1].text)] == 0 {
