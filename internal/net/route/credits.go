@@ -42,7 +42,10 @@ func (r *Router) spendCredits(p *peer, now shard.Instant) {
 		if c == nil || !n.clock.translates(c) { // That one only goes back to its client.
 			return false
 		}
-		c.ticket = n.writes.Add(credit.Write{ID: id, Deadline: c.deadline, Late: c.isLate(now), Repeat: c.repeat, OfShard: int(c.gate.open.Load())}, now)
+		c.ticket = n.writes.Add(credit.Write{
+			ID: id, Deadline: c.deadline, Late: c.isLate(now), Repeat: c.repeat,
+			OfShard: int(c.gate.open.Load()), ChangedAt: r.gates[c.shard].changedAt,
+		}, now)
 		return !c.ticket.Issued()
 	})
 	if n.writes.Len() > 0 {

@@ -276,6 +276,7 @@ func TestNewWritesGoBeforeTheBacklogsOfOtherLinks(t *testing.T) {
 				return m.links[m.random.IntN(len(m.links))]
 			}
 			m.now = m.now.Add(outage * time.Second)
+			m.changedAt = m.now
 			for i := range load * outage {
 				m.offer(m.linkOf(), time.Duration(i)*time.Second/load)
 			}
@@ -287,6 +288,28 @@ func TestNewWritesGoBeforeTheBacklogsOfOtherLinks(t *testing.T) {
 				t.Errorf("with %v of the writes on the usual links, and %v of delay: %+v", usualShare, hidden, got)
 			}
 		}
+	}
+}
+
+// A forwarder that has stalled finds late writes, and no recent confirmation.
+func TestALinkThatTakesAFloodForAnOutageGetsNoMoreThanItsShare(t *testing.T) {
+	const links = 6
+	m := newModel(links)
+	m.run(capacity/3, 5)
+	m.run(5*capacity, 3)
+	mistaken := m.links[0]
+	mistaken.backlogUntil = m.now.Add(longestBacklog)
+	var own, all int
+	m.ended = func(w *modelWrite, prompt bool) {
+		if prompt {
+			all++
+		}
+		if prompt && w.link == mistaken {
+			own++
+		}
+	}
+	if m.run(5*capacity, 10); own > 2*all/links {
+		t.Errorf("it had %d of the %d writes that were in time", own, all)
 	}
 }
 

@@ -49,6 +49,7 @@ type model struct {
 	sync                        time.Duration // From a write's step until it has committed.
 	hidden                      time.Duration // How long a write waits before the primary reads it, whatever the load.
 	unbounded                   bool          // Senders ignore their credits.
+	changedAt                   shard.Instant // When the sync set last changed, or zero.
 	repeats                     bool          // The writes that are offered now are.
 	linkOf                      func() *modelLink
 	shardOf                     func() int              // Nil spreads the writes evenly.
@@ -139,7 +140,7 @@ func (m *model) offer(l *modelLink, age time.Duration) {
 	l.open[w.shard]++
 	if m.unbounded {
 		l.Send(w.id, l.spend(false, m.now))
-	} else if ticket := l.Add(Write{ID: w.id, Deadline: w.came.Add(timeout), Late: age > inTime, Repeat: m.repeats, OfShard: l.open[w.shard]}, m.now); ticket.Issued() {
+	} else if ticket := l.Add(Write{ID: w.id, Deadline: w.came.Add(timeout), Late: age > inTime, Repeat: m.repeats, OfShard: l.open[w.shard], ChangedAt: m.changedAt}, m.now); ticket.Issued() {
 		l.Send(w.id, ticket)
 	}
 }

@@ -29,6 +29,8 @@ type Write struct {
 	Repeat bool
 	// OfShard counts the sender's open writes to the same shard.
 	OfShard int
+	// ChangedAt is when the sender heard of the last change of the shard's sync set, or zero.
+	ChangedAt shard.Instant
 }
 
 // Sender is a Queue's owner. A write may have ended while it waited, and is then neither sent nor refused.
@@ -62,6 +64,7 @@ type Queue struct {
 	level        int // The writes that were open when the queue last grew.
 	floodUntil   shard.Instant
 	backlogUntil shard.Instant // Until when the primary may be working off an outage.
+	changedAt    shard.Instant // The latest of any Write.
 }
 
 type waiter struct {
@@ -79,6 +82,7 @@ func (q *Queue) prompt() int { return len(q.quiet) + len(q.busy) }
 // Add returns a Ticket if a write may leave at once. Otherwise the write waits for Serve.
 func (q *Queue) Add(w Write, now shard.Instant) Ticket {
 	q.usualOfShard += (float64(w.OfShard) - q.usualOfShard) / shardSamples
+	q.changedAt = max(q.changedAt, w.ChangedAt)
 	kind := ofBusyShard
 	if w.Late {
 		kind = late

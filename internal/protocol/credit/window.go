@@ -201,8 +201,10 @@ func (q *Queue) Confirmed(t Ticket, now shard.Instant) {
 
 // acceptedQueue is the wait for a step at which the link's window stops growing. After an outage, other links fill the
 // primary's queue with their backlogs. A link whose new writes wait accepts a longer one, which closes the others' windows.
+// A starved sender may take a flood for an outage, so there must also have been a change of the sync set.
 func (q *Queue) acceptedQueue(now shard.Instant) time.Duration {
-	if now < q.backlogUntil && q.hasPromptBefore(now.Add(-creditWait)) {
+	changed := q.changedAt != 0 && now.Sub(q.changedAt) < longestBacklog
+	if changed && now < q.backlogUntil && q.hasPromptBefore(now.Add(-creditWait)) {
 		return urgentQueue
 	}
 	return keptQueue
