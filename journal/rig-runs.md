@@ -366,3 +366,16 @@ They do. [The journal on recovery](recovering-under-load.md#figures) has the fig
 
 The members' verdicts on each other have been replaced by one rule. With that, do a dead primary, a paused secondary and floods of up to ten times the capacity meet their targets, with no change of role in calm or in a flood?
 Independent recorders check the answers.
+
+### The run
+
+Build 2d115513. The generators started late, the recorders made 2,600 operations a second, and the four fullest machines were 89% busy in calm. The recorders' 1,005,748 operations passed every check of safety.
+
+**The gate was not passed.** In a flood of 100,200 writes a second, the primary took 11,000 to 21,000. That was more than the followers of its own region and the next could apply, and 24 of 60 are too few to make it slow down.
+They fell up to 10 s behind, half of those regions' reads were late, and writes were calm only 12 s after the flood. One starved forwarder took its own stall for an outage, and the new rule for backlogs then gave it most of the primary.
+The faults came after the flood, with a tree that had not settled and far more to replay, so they say little. A dead primary's gap was 1.8 s and a paused secondary's 1.7, but writes were prompt only 16 s or more after each loss of all power.
+
+## Question: what does a flood need?
+
+The rule for backlogs now also needs a change of the sync set. Is that enough, or must a primary also slow down for a minority of its followers? A trial build does so for a sixth of them, at half a second of lag.
+The faults run first this time, with the quicker restart of the control store.
