@@ -3,11 +3,14 @@
 package resp
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
 	"net"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -27,6 +30,10 @@ import (
 // A missing tool fails them.
 
 var python = flag.String("python", "/usr/bin/python3", "a Python that has redis-py")
+
+var jobsPython = flag.String("jobs-python", filepath.Join(cacheFolder(), "cascade/job-queues/bin/python"), "a Python that has Celery and RQ, as .ci/run installs one")
+
+func cacheFolder() string { return cmp.Or(os.Getenv("XDG_CACHE_HOME"), filepath.Join(os.Getenv("HOME"), ".cache")) }
 
 func runTool(t *testing.T, input string, argv ...string) string {
 	t.Helper()

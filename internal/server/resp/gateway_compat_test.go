@@ -106,6 +106,9 @@ func TestStockClientsNoticeNoNodesDeath(t *testing.T) {
 	keep(count(t, *python, "caching.py", portOf(addr)))
 	keep(count(t, "node", "caching.js", portOf(addr)))
 	keep(count(t, "go", "-C", "redsync", "run", ".", portOf(addr)))
+	keep(count(t, *jobsPython, "celery_jobs.py", portOf(addr)))
+	keep(count(t, *jobsPython, "rq_jobs.py", portOf(addr)))
+	keep(count(t, "go", "-C", "asynq", "run", ".", portOf(addr)))
 	awaitRounds := func() {
 		for _, rounds := range counters {
 			before := rounds.Load()

@@ -119,6 +119,9 @@ func (c *Checker) Add(h *history.History) error {
 	}
 	r.checkClientGaps()
 	r.checkPipelines()
+	for i := range h.Queues {
+		r.checkQueue(&h.Queues[i])
+	}
 	r.checkRun()
 	c.verdict.Ops += len(h.Ops)
 	c.verdict.Timelines = append(c.verdict.Timelines, newTimeline(h))

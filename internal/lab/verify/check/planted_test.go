@@ -354,6 +354,7 @@ var planted = []struct {
 	{"copies that differ", CopiesAgree, func(s *story) { s.add(h.Copy, 1, h.Item{Value: 7}); s.add(h.Copy, 1, h.Item{Value: 8}) }},
 	{"a silent copy", CopiesAgree, func(s *story) { s.add(h.Copy, 0).Result = h.Refused }},
 	{"a malformed reply", WellFormed, func(s *story) { s.get(0, 0, 0).Result = h.Malformed }},
+	{"a value that was popped and never pushed", Queues, func(s *story) { s.Queues = []h.Queue{{Swept: true, Calls: []h.QueueCall{{Value: 1}}}} }},
 	{"a failed assertion", Assertions, func(s *story) { s.Events = []h.Event{{Kind: h.Assertion, Failure: "no"}} }},
 	{"a failed assertion beside a late one", Assertions, func(s *story) {
 		s.Events = []h.Event{{Kind: h.Assertion, Failure: "late", Timed: true}, {Kind: h.Assertion, Failure: "no"}}

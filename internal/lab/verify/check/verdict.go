@@ -23,6 +23,7 @@ const (
 	Linearizable
 	FeedComplete
 	PipelineOrder
+	Queues
 	Dumps
 	Expiry
 	WriteGaps
@@ -44,6 +45,7 @@ var ruleTexts = [rules]struct{ name, promise, claim string }{
 	Linearizable:    {"linearizable", "P5", "writes and age-0 reads are linearizable"},
 	FeedComplete:    {"feed", "P2", "the change feed has no gap or repeat"},
 	PipelineOrder:   {"pipelines", "", "a pipeline takes effect in the order sent"},
+	Queues:          {"queues", "", "each value of a queue is taken once, and in order"},
 	Dumps:           {"backups", "", "a backup holds each shard as it was at one position"},
 	Expiry:          {"expiry", "", "keys expire neither early nor late"},
 	WriteGaps:       {"write-gaps", "P5", "writes resume in time"},

@@ -231,5 +231,6 @@ type History struct {
 	Header
 	Ops    []Op
 	Events []Event
+	Queues []Queue
 	Torn   bool // The file ended inside a record.
 }

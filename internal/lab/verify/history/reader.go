@@ -40,7 +40,7 @@ func decode(in *bufio.Reader) (*History, error) {
 		return nil, errors.New("not a file that cascade verify recorded")
 	}
 	_, _ = in.Discard(len(magic))
-	h := &decoder{open: map[writeNumber]Op{}}
+	h := &decoder{open: map[writeNumber]Op{}, queues: map[string]Queue{}}
 	var body bytes.Buffer
 	for n := 0; ; n++ {
 		kind, err := in.ReadByte()
@@ -71,6 +71,7 @@ type decoder struct {
 	History
 	open   map[writeNumber]Op
 	latest Time
+	queues map[string]Queue // Those whose last part is still to come.
 }
 
 func (h *decoder) finish() *History {
@@ -107,6 +108,8 @@ func (h *decoder) add(kind byte, body []byte) error {
 	case eventRecord:
 		h.Events = append(h.Events, Event{})
 		return json.Unmarshal(body, &h.Events[len(h.Events)-1])
+	case queueRecord:
+		return h.addToQueue(body)
 	case opRecord, sentRecord, endedRecord:
 		return h.addOp(kind, body)
 	}

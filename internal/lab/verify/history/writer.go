@@ -12,7 +12,7 @@ import (
 )
 
 // A file is the magic line and then records: a type byte, a varint length and a
-// body. The header comes first. Headers and events are JSON; an operation is
+// body. The header comes first. Headers, events and queues are JSON; an operation is
 // varints, in the order of appendOp. A write has two records, which start with its
 // writeNumber. The first comes before any read that shows it, so a file can be judged wherever it ends.
 const magic = "cascade history 1\n"
@@ -23,6 +23,7 @@ const (
 	opRecord
 	sentRecord
 	endedRecord
+	queueRecord
 )
 
 // writeNumber pairs the two records of a write.

@@ -52,6 +52,7 @@ type Recorder struct {
 	writers        []*writer
 	ledgers        []*ledger                // By shard. Nil outside a sample.
 	sampled        map[int][]cascade.NodeID // The holders of each shard of a sample.
+	queues         []*queue
 	values         atomic.Uint64
 	requests       atomic.Uint64
 	sessions       atomic.Uint32
@@ -115,6 +116,7 @@ func Open(ctx context.Context, options Options) (*Recorder, error) {
 	if r.Writer, err = history.Create(options.Path, header); err != nil {
 		return nil, errors.Join(err, r.hangUp())
 	}
+	r.layQueues()
 	return r, nil
 }
 
@@ -210,6 +212,7 @@ func (r *Recorder) Load(ctx context.Context, stop <-chan struct{}) {
 		launch(func(a actor) { a.keepWriting(ctx, w) })
 	}
 	r.launchThroughGateways(ctx, launch)
+	r.launchQueues(ctx, launch)
 	select {
 	case <-stop:
 	case <-ctx.Done():

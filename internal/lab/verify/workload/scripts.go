@@ -28,8 +28,8 @@ return values`
 	readsPerScript = 3
 )
 
-// lacksScripts reports that a server has refused one for its release, or for the cluster's feature level.
-func lacksScripts(r reply) bool {
+// lacksFeature reports that a server has refused a command for its release, or for the cluster's feature level.
+func lacksFeature(r reply) bool {
 	return r.kind == '-' && (bytes.Contains(r.text, []byte("unknown command")) || bytes.Contains(r.text, []byte("needs feature level")))
 }
 
@@ -56,7 +56,7 @@ func (d *respDriver) runScript(ctx context.Context, op *history.Op, rounds int) 
 	r, err := d.do(ctx, "EVAL", transactionScript, "1", put[1], counter, put[2], strconv.Itoa(rounds))
 	op.Node = d.node
 	switch {
-	case lacksScripts(r):
+	case lacksFeature(r):
 		return d.transact(ctx, op, false)
 	case err != nil:
 		return err
@@ -74,7 +74,7 @@ func (d *respDriver) readMany(ctx context.Context, op *history.Op, shape string)
 	d.multiGets++
 	if d.multiGets%readsPerScript == 0 {
 		r, err := d.call(ctx, op, shape, slices.Concat([]string{"EVAL_RO", readingScript, "1"}, keys)...)
-		if !lacksScripts(r) {
+		if !lacksFeature(r) {
 			return r, err
 		}
 	}

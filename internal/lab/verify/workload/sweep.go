@@ -51,6 +51,12 @@ func (r *Recorder) Sweep(ctx context.Context, recovery time.Duration) {
 		l := r.ledgers[shard]
 		launch(l.tag, history.Slot(l.last.Load()+1), history.Final)
 	}
+	for _, q := range r.queues {
+		group.Go(func() error {
+			s.readQueue(ctx, q)
+			return ctx.Err()
+		})
+	}
 	if group.Wait() == nil {
 		r.Mark(history.Sweep, start, "")
 	}
