@@ -27,7 +27,7 @@ const (
 
 // collector is a cluster that has collections.
 type collector interface {
-	// apply calls done once the commands, whose replies are integers, are durable. They are atomic in Cascade.
+	// apply calls done once the commands, none of whose replies is an array, are durable. They are atomic in Cascade.
 	apply(commands [][]string, done func(error))
 	// redisFollower returns a follower's Redis address, and its process.
 	redisFollower(s *site) (addr string, pid int)
@@ -140,8 +140,8 @@ type collectionRig struct {
 }
 
 var (
-	collectionReads  = []string{"hgetall", "newest-of-100", "newest-of-largest"}
-	collectionWrites = []string{"hincrby-hot", "hincrby-many", "zadd-hot", "zadd-many", "zadd-largest"}
+	collectionReads  = []string{"hgetall", "newest-of-100", "newest-of-largest", "lrange-of-100", "lrange-of-largest"}
+	collectionWrites = []string{"hincrby-hot", "hincrby-many", "zadd-hot", "zadd-many", "zadd-largest", "lpush-hot", "lpush-many", "lpush-largest"}
 )
 
 func collectionHeadlines() (all []headline) {
@@ -176,6 +176,8 @@ func (r *collectionRig) measure(ctx context.Context) error {
 		"newest-of-largest": r.reader(largest, (*user).expectNewest),
 		"hincrby-hot":       r.writer(ctx, hot, (*user).count), "hincrby-many": r.writer(ctx, r.users, (*user).count),
 		"zadd-hot": r.writer(ctx, hot, (*user).send), "zadd-many": r.writer(ctx, r.users, (*user).send), "zadd-largest": r.writer(ctx, largest, (*user).send),
+		"lrange-of-100": r.reader(r.users, (*user).expectRecent), "lrange-of-largest": r.reader(largest, (*user).expectRecent),
+		"lpush-hot": r.writer(ctx, hot, (*user).push), "lpush-many": r.writer(ctx, r.users, (*user).push), "lpush-largest": r.writer(ctx, largest, (*user).push),
 	}
 	if err := r.fill(ctx); err != nil {
 		return err
@@ -207,6 +209,7 @@ func (r *collectionRig) fill(ctx context.Context) error {
 				return r.write(ctx, [][]string{add, append([]string{"hset", u.profile}, u.fields()...)})
 			})
 		}
+		filling.Go(func() error { return r.fillList(ctx, u) })
 	}
 	if err := filling.Wait(); err != nil {
 		return err
@@ -236,6 +239,7 @@ func (r *collectionRig) awaitFollower(ctx context.Context) error {
 	conn, err := r.dial()
 	for _, u := range append(slices.Clip(r.users), r.largest) {
 		reads := []expectation{u.expectProfile(), u.expectNewest(), {[]string{"ZCARD", u.inbox}, []string{strconv.Itoa(u.capacity)}}}
+		reads = append(reads, expectation{[]string{"LLEN", u.recent()}, []string{strconv.Itoa(u.capacity)}})
 		if n := u.counted.Load(); n > 0 {
 			reads = append(reads, expectation{[]string{"HGET", u.counts, "unread"}, []string{strconv.FormatInt(n, 10)}})
 		}

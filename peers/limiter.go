@@ -48,8 +48,22 @@ func (*valkeyCluster) awaitDurable(conn *respConn) error {
 	}
 }
 
+// redisRig is a load of Redis connections.
+type redisRig interface {
+	start() (looper, error)
+	// check follows each run.
+	check() error
+}
+
 func (l *lab) measureLimiter(ctx context.Context) {
-	if !l.wants(caseLimiter) {
+	l.measureOverRedis(ctx, caseLimiter, func(s *site, c limited) redisRig {
+		return &limiterRig{limited: c, site: s, seen: map[int]bool{}}
+	})
+}
+
+// measureOverRedis runs a case that has manyWriters connections to a gateway, or to Valkey's primary.
+func (l *lab) measureOverRedis(ctx context.Context, name string, newRig func(*site, limited) redisRig) {
+	if !l.wants(name) {
 		return
 	}
 	for _, e := range l.chosen(entrant{System: cascadeName}, entrant{System: valkeyName}) {
@@ -57,14 +71,14 @@ func (l *lab) measureLimiter(ctx context.Context) {
 			starting, cancel := context.WithTimeout(ctx, catchUpTimeout)
 			defer cancel()
 			err := catchUp(starting, s, c)
-			rig := limiterRig{limited: c.(limited), site: s, seen: map[int]bool{}}
+			rig := newRig(s, c.(limited))
 			for run := 1; run <= l.Runs && err == nil; run++ {
 				var perSecond, cores float64
 				if perSecond, cores, err = l.runLoops(ctx, run, manyWriters, s.pids(), rig.start); err == nil {
 					err = rig.check()
 				}
 				if err == nil {
-					l.record(result{Case: caseLimiter, entrant: e, Run: run, Figures: figures{writesPerSecond: perSecond, serverMicros: cores * 1e6 / max(perSecond, 1)}})
+					l.record(result{Case: name, entrant: e, Run: run, Figures: figures{writesPerSecond: perSecond, serverMicros: cores * 1e6 / max(perSecond, 1)}})
 				}
 			}
 			return err

@@ -33,10 +33,11 @@ const (
 	caseCosts       = "costs"
 	caseCollections = "collections"
 	caseLimiter     = "limiter"
+	caseQueue       = "queue"
 	caseGap         = "gap"
 )
 
-var allCases = []string{caseSlice, casePeak, caseWrites, caseDeepWrites, caseOneWriter, caseReads, caseCosts, caseCollections, caseLimiter, caseGap}
+var allCases = []string{caseSlice, casePeak, caseWrites, caseDeepWrites, caseOneWriter, caseReads, caseCosts, caseCollections, caseLimiter, caseQueue, caseGap}
 
 const (
 	// clientHold is how long Cascade's client holds a busy connection's reads.
@@ -194,6 +195,7 @@ func run(ctx context.Context, args []string) error {
 	l.measureCosts(ctx)
 	l.measureCollections(ctx)
 	l.measureLimiter(ctx)
+	l.measureQueue(ctx)
 	l.measureGaps(ctx)
 	l.report.printSummary(l.out)
 	if o.json {

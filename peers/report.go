@@ -170,7 +170,7 @@ func (h headline) lead(values map[string]float64) float64 {
 }
 
 func (r *report) summary() (rows []row) {
-	for _, h := range slices.Concat(headlines, collectionHeadlines(), []headline{{caseLimiter, writesPerSecond, true}}) {
+	for _, h := range slices.Concat(headlines, collectionHeadlines(), []headline{{caseLimiter, writesPerSecond, true}, {caseQueue, writesPerSecond, true}}) {
 		rows = append(rows, r.rows(h)...)
 	}
 	return rows

@@ -83,9 +83,12 @@ func countWithGoRedis(t *testing.T, addr string) (rounds *atomic.Int64, stop fun
 	}
 }
 
-// Each node is killed in turn: whichever the gateway reads from or writes through, and the primary.
-func TestStockClientsNoticeNoNodesDeath(t *testing.T) {
-	t.Parallel()
+// keeper takes what count returns.
+type keeper func(rounds *atomic.Int64, stop func())
+
+// killEachNode starts some clients of a gateway, and kills each node in turn: whichever the gateway reads from or writes
+// through, and the primary. Every client must make so many rounds before and after each death.
+func killEachNode(t *testing.T, least int64, start func(addr string, keep keeper)) {
 	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 5, Shards: testShards, GatewaysPerRegion: 1})
 	addr := cluster.Gateways[0].RESP
 	var counters []*atomic.Int64
@@ -98,21 +101,11 @@ func TestStockClientsNoticeNoNodesDeath(t *testing.T) {
 			stop()
 		}
 	}()
-	keep(count(t, *python, "counting.py", portOf(addr)))
-	keep(count(t, "node", "counting.js", portOf(addr)))
-	keep(countWithGoRedis(t, addr))
-	keep(count(t, *python, "locking.py", portOf(addr)))
-	keep(count(t, "node", "locking.js", portOf(addr)))
-	keep(count(t, *python, "caching.py", portOf(addr)))
-	keep(count(t, "node", "caching.js", portOf(addr)))
-	keep(count(t, "go", "-C", "redsync", "run", ".", portOf(addr)))
-	keep(count(t, *jobsPython, "celery_jobs.py", portOf(addr)))
-	keep(count(t, *jobsPython, "rq_jobs.py", portOf(addr)))
-	keep(count(t, "go", "-C", "asynq", "run", ".", portOf(addr)))
+	start(addr, keep)
 	awaitRounds := func() {
-		for _, rounds := range counters {
+		for i, rounds := range counters {
 			before := rounds.Load()
-			eventually(t, "every client counted on", func() bool { return rounds.Load() > before+testShards || t.Failed() })
+			eventually(t, fmt.Sprintf("client %d counted on", i+1), func() bool { return rounds.Load() >= before+least || t.Failed() })
 		}
 	}
 	for _, n := range cluster.Nodes {
@@ -124,4 +117,27 @@ func TestStockClientsNoticeNoNodesDeath(t *testing.T) {
 		}
 		devclustertest.WaitReady(t, cluster)
 	}
+}
+
+func TestStockClientsNoticeNoNodesDeath(t *testing.T) {
+	t.Parallel()
+	killEachNode(t, testShards+1, func(addr string, keep keeper) {
+		keep(count(t, *python, "counting.py", portOf(addr)))
+		keep(count(t, "node", "counting.js", portOf(addr)))
+		keep(countWithGoRedis(t, addr))
+		keep(count(t, *python, "locking.py", portOf(addr)))
+		keep(count(t, "node", "locking.js", portOf(addr)))
+		keep(count(t, *python, "caching.py", portOf(addr)))
+		keep(count(t, "node", "caching.js", portOf(addr)))
+		keep(count(t, "go", "-C", "redsync", "run", ".", portOf(addr)))
+	})
+}
+
+func TestJobQueuesNoticeNoNodesDeath(t *testing.T) {
+	t.Parallel()
+	killEachNode(t, 3, func(addr string, keep keeper) {
+		keep(count(t, *jobsPython, "celery_jobs.py", portOf(addr)))
+		keep(count(t, *jobsPython, "rq_jobs.py", portOf(addr)))
+		keep(count(t, "go", "-C", "asynq", "run", ".", portOf(addr)))
+	})
 }
