@@ -33,7 +33,9 @@ var python = flag.String("python", "/usr/bin/python3", "a Python that has redis-
 
 var jobsPython = flag.String("jobs-python", filepath.Join(cacheFolder(), "cascade/job-queues/bin/python"), "a Python that has Celery and RQ, as .ci/run installs one")
 
-func cacheFolder() string { return cmp.Or(os.Getenv("XDG_CACHE_HOME"), filepath.Join(os.Getenv("HOME"), ".cache")) }
+func cacheFolder() string {
+	return cmp.Or(os.Getenv("XDG_CACHE_HOME"), filepath.Join(os.Getenv("HOME"), ".cache"))
+}
 
 func runTool(t *testing.T, input string, argv ...string) string {
 	t.Helper()

@@ -36,8 +36,8 @@ func TestPlantedFaultsOfQueuesAreCaught(t *testing.T) {
 		{"found nothing", []h.QueueCall{pop(15, 0, h.OK), pop(30, 1, h.OK)}, []h.Value{2}, nil},
 	} {
 		r := &run{Checker: New(DefaultLimits())}
-		calls := append(c.calls, push(10, 1, h.OK), push(20, 2, h.OK))
-		r.checkQueue(&h.Queue{Calls: calls, Moves: c.done != nil, Swept: true, Left: c.left, Done: c.done})
+		c.calls = append(c.calls, push(10, 1, h.OK), push(20, 2, h.OK))
+		r.checkQueue(&h.Queue{Calls: c.calls, Moves: c.done != nil, Swept: true, Left: c.left, Done: c.done})
 		found := r.findings[Queues]
 		if found.Held() != (c.want == "") || !found.Held() && !strings.Contains(found.Examples[0].Text, c.want) {
 			t.Errorf("wanted %q, and found %+v", c.want, found)
