@@ -45,7 +45,11 @@ var (
 		{"SADD % m?", []string{"SADD % @", "SADD $ @; SMOVE $ % @", "SADD $ @; SUNIONSTORE % % $; DEL $", "SADD % @; SINTERSTORE % % %", "SADD % @; SDIFFSTORE % % $"},
 			[]string{"SREM % @", "SMOVE % $ @; DEL $", "SADD $ @; SDIFFSTORE % % $; DEL $", "SINTERSTORE % % $", "SPOP % 999"}},
 		{"ZADD % 1 m?", []string{"ZADD % 1 @", "ZINCRBY % 1 @", "ZADD % 1 @; ZRANGESTORE % % 0 -1", "ZADD % 1 @; ZUNIONSTORE % 1 %", "ZADD % 1 @; ZINTERSTORE % 1 %", "ZADD % 1 @; ZDIFFSTORE % 1 %"},
-			[]string{"ZREM % @", "ZREMRANGEBYRANK % 0 0", "ZADD % 2 @; ZREMRANGEBYSCORE % 2 2", "ZREMRANGEBYLEX % - [@", "ZRANGESTORE % % 1 -1", "ZPOPMIN %", "ZADD % 2 @; ZPOPMAX %", "ZMPOP 1 % MIN"}},
+			[]string{"ZREM % @", "ZREMRANGEBYRANK % 0 0", "ZADD % 2 @; ZREMRANGEBYSCORE % 2 2", "ZREMRANGEBYLEX % - [@", "ZRANGESTORE % % 1 -1", "ZPOPMIN %", "ZADD % 2 @; ZPOPMAX %", "ZMPOP 1 % MIN",
+				"BZPOPMIN % 1", "ZADD % 2 @; BZPOPMAX % 1", "BZMPOP 1 1 % MIN"}},
+		{"RPUSH % m?", []string{"LPUSH % @", "RPUSH % @", "RPUSH % x; LPUSHX % @", "RPUSH % x; RPUSHX % @", "RPUSH % x; LSET % 0 @", "RPUSH % x; LINSERT % BEFORE x @"},
+			[]string{"LREM % 0 @", "LTRIM % 1 -1", "LSET % 0 x", "LPOP %", "BLPOP % 1", "LMPOP 1 % LEFT", "BLMPOP 1 1 % LEFT", "LMOVE % % LEFT RIGHT; RPOP %", "BLMOVE % % LEFT RIGHT 1; BRPOP % 1",
+				"LMOVE % $ LEFT RIGHT; RPOPLPUSH $ %; LREM % 1 @", "LMOVE % $ LEFT RIGHT; BRPOPLPUSH $ % 1; LREM % 1 @"}},
 	}
 	collectionsRemovals = []string{"DEL %", "SET % x", "PEXPIRE % 1", "CS.DELTAG #"}
 )
