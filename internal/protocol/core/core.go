@@ -64,6 +64,8 @@ type Core struct {
 	respiteUntil shard.Instant // No tick begins before it.
 	tickTook     time.Duration // Lately.
 	ticked       bool
+	tickPutOff   bool // In this step.
+	ticks        int
 	reread       reread
 	scratch      scratch
 	feeder       feeder

@@ -41,7 +41,8 @@ func (c *Core) End() (shard.Instant, error) {
 	if c.sets.BeginReview() {
 		c.review()
 	}
-	if c.ticked = host.Now >= max(c.tickAt.Add(-EarlyTick), c.respiteUntil) && host.Err == nil; c.ticked {
+	c.ticked = c.tickIsDue() && !c.tickPutOff && host.Err == nil
+	if c.ticked {
 		c.tick()
 	}
 	c.noticeNewBoot()
@@ -78,6 +79,15 @@ func (c *Core) End() (shard.Instant, error) {
 	c.publishShared()
 	tickAt := max(c.tickAt, c.respiteUntil)
 	return min(tickAt, cmp.Or(releaseAt, tickAt), cmp.Or(batchAt, tickAt)), nil
+}
+
+func (c *Core) tickIsDue() bool { return c.host.Now >= max(c.tickAt.Add(-EarlyTick), c.respiteUntil) }
+
+// PutOffTick may come just before End, if it does in every step. It reports that End will leave a long tick to the
+// next step, which must follow at once. This step's answers and frames then do not wait for the tick.
+func (c *Core) PutOffTick() bool {
+	c.tickPutOff = !c.tickPutOff && c.tickIsDue() && c.tickTook > longTick && c.Feeder() == ""
+	return c.tickPutOff
 }
 
 // Ticked reports that the last step ran the timers.
@@ -117,6 +127,7 @@ func (c *Core) send(u *unit) {
 
 func (c *Core) tick() {
 	c.tickAt = c.host.Now.Add(syncset.Tick)
+	c.ticks++
 	c.voteOnTime()
 	c.tickLookouts()
 	c.sets.Tick()

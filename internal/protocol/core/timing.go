@@ -61,6 +61,8 @@ const (
 const (
 	// EarlyTick lets a step that happens anyway run the timers, and save a wake-up.
 	EarlyTick = syncset.Tick / 5
+	// longTick is worth a step of its own.
+	longTick = 150 * time.Microsecond
 	// pausedAfter is the lateness of a tick that shows that the node itself was away.
 	pausedAfter = 150 * time.Millisecond
 	// maxRespite keeps a pause in the middle of a tick from putting the next one off.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -9,14 +10,18 @@ import (
 )
 
 const (
-	// A frame of crowdedFrameBytes comes from a node so busy that others will wait for the engine.
-	crowdedFrameBytes = 1 << 10
-	keptOutboxBytes   = 1 << 20
+	// A frame of longFrameBytes takes long enough to send that inputs should not wait behind it.
+	longFrameBytes = 1 << 10
+	// The engine counts as crowded for crowdedFor after an input has had to wait for it.
+	crowdedFor      = time.Millisecond
+	keptOutboxBytes = 1 << 20
 )
 
-// outbox is a peer.Network that leaves a busy step's system calls until the engine is unlocked. Frames keep their order.
+// outbox is a peer.Network that leaves a crowded engine's system calls until it is unlocked. Frames keep their order.
+// Otherwise they leave at once, so that a node's children do not wait while it applies their entries.
 type outbox struct {
 	network peer.Network
+	crowded bool // The engine's lock guards it.
 
 	mu       sync.Mutex
 	waiting  frames
@@ -47,7 +52,8 @@ func (f *frames) bytesFor(to shard.NodeID, lane wire.Lane) (size int) {
 // Send runs inside a step.
 func (o *outbox) Send(to shard.NodeID, lane wire.Lane, frame []byte) {
 	o.mu.Lock()
-	direct := !o.flushing && len(o.waiting.list) == 0 && len(frame) < crowdedFrameBytes
+	firstInLine := !o.flushing && len(o.waiting.list) == 0
+	direct := firstInLine && (!o.crowded || len(frame) < longFrameBytes)
 	if !direct {
 		o.waiting.list = append(o.waiting.list, queuedFrame{to, lane, len(frame)})
 		o.waiting.bytes = append(o.waiting.bytes, frame...)

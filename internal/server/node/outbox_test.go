@@ -26,12 +26,12 @@ func (s *sizesSent) Send(_ shard.NodeID, _ wire.Lane, frame []byte) {
 
 func TestAnOutboxKeepsFramesInOrder(t *testing.T) {
 	network := new(sizesSent)
-	o := &outbox{network: network}
+	o := &outbox{network: network, crowded: true}
 	send := func(size int) { o.Send("b", wire.Live, make([]byte, size)) }
 	send(1)
-	send(crowdedFrameBytes)
+	send(longFrameBytes)
 	send(2)
-	if !slices.Equal(network.sizes, []int{1}) || o.Backlog("b", wire.Live) != crowdedFrameBytes+2 {
+	if !slices.Equal(network.sizes, []int{1}) || o.Backlog("b", wire.Live) != longFrameBytes+2 {
 		t.Errorf("within the step %v left, and %d bytes wait", network.sizes, o.Backlog("b", wire.Live))
 	}
 	network.meanwhile = func() {
@@ -39,7 +39,16 @@ func TestAnOutboxKeepsFramesInOrder(t *testing.T) {
 		o.flush()
 	}
 	o.flush()
-	if !slices.Equal(network.sizes, []int{1, crowdedFrameBytes, 2, 3}) || o.Backlog("b", wire.Live) != 0 {
+	if !slices.Equal(network.sizes, []int{1, longFrameBytes, 2, 3}) || o.Backlog("b", wire.Live) != 0 {
 		t.Errorf("%v left", network.sizes)
+	}
+}
+
+func TestALongFrameLeavesAtOnceIfNobodyWaitsForTheEngine(t *testing.T) {
+	network := new(sizesSent)
+	o := &outbox{network: network}
+	o.Send("b", wire.Live, make([]byte, 8*longFrameBytes))
+	if len(network.sizes) != 1 {
+		t.Error("the frame waits for the end of its step")
 	}
 }
