@@ -67,7 +67,7 @@ func (l *Log) doChores() error {
 			return failure
 		}
 		if n := l.runway(synced); n >= l.store.limit() {
-			if err := l.store.reach(n, l.awaited.Swap(false)); err != nil {
+			if err := l.store.reach(n, l.store.worthFilling(l.syncs.Swap(0))); err != nil {
 				return err
 			}
 		}
