@@ -98,6 +98,7 @@ type unit struct {
 
 	camp      *camp // The last whose proof spoke of it.
 	resting   bool  // In that one.
+	steady    bool  // Beside that one's sentry, at its last tick.
 	call      call
 	layoutDue bool  // It has rested through a change.
 	guards    *camp // Set while it is a sentry.
@@ -265,7 +266,7 @@ func (c *Core) noticeNewBoot() {
 }
 
 func (u *unit) reconfigure() {
-	u.member = u.copy.IsMember()
+	u.member, u.steady = u.copy.IsMember(), false
 	u.set.Reconfigure()
 	u.branch.Reconfigure()
 	u.branch.Review()

@@ -58,7 +58,7 @@ func (c *Core) fitLayout() {
 }
 
 func (u *unit) relayout() {
-	u.layoutDue = false
+	u.layoutDue, u.steady = false, false
 	u.set.Relayout()
 	u.branch.Reconfigure()
 }

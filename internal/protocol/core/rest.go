@@ -23,6 +23,8 @@ type camp struct {
 	proof  freshness.Proof
 	date   replica.SharedDate
 	since  shard.Instant
+	// steadyAt is the last tick in which the sentry was steady. See steady.go.
+	steadyAt shard.Instant
 
 	stirring  map[shard.ID]struct{} // It has every listed shard that does not rest here.
 	uncalled  int                   // How many rest here, and are not in line to wake.
@@ -62,12 +64,11 @@ func (c *Core) tickCopies() {
 		c.tickCopy(k.sentry)
 		c.reviewCamp(k)
 	}
-	warmObjects(c.awake)
-	warmParts(c.awake)
-	for _, u := range c.awake {
-		if u.tickedAt != c.host.Now {
-			c.tickCopy(u)
-		}
+	due := c.dueForTick()
+	warmObjects(due)
+	warmParts(due)
+	for _, u := range due {
+		c.tickCopy(u)
 	}
 	c.awake = slices.DeleteFunc(c.awake, func(u *unit) bool { return u.resting })
 }
@@ -82,6 +83,7 @@ func (c *Core) tickCopy(u *unit) {
 	if u.guards == nil && u.set.Appoint() {
 		c.pitch(u, true)
 	}
+	u.steady = u.guards == nil && u.camp != nil && u.camp.steadyAt == c.host.Now && u.keepsUpWith(u.camp.sentry)
 }
 
 func (c *Core) reviewCamp(k *camp) {
@@ -95,6 +97,8 @@ func (c *Core) reviewCamp(k *camp) {
 		c.rouse(k, forChange)
 	} else if !sentry.set.Calm() {
 		c.rouse(k, forTrouble)
+	} else if sentry.keepsUpWith(sentry) {
+		k.steadyAt = c.host.Now
 	}
 	k.sources = sources
 }
@@ -110,7 +114,7 @@ func (u *unit) mayRest() bool {
 
 func (u *unit) rest() {
 	k := u.camp
-	u.resting, k.uncalled = true, k.uncalled+1
+	u.resting, u.steady, k.uncalled = true, false, k.uncalled+1
 	delete(k.stirring, u.copy.ID)
 	u.copy.Rest(&k.proof)
 	u.set.Rest()

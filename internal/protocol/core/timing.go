@@ -57,6 +57,12 @@ const (
 	maxSentryLead = time.Second
 )
 
+// For steady.go.
+const (
+	// maxTickGap holds even for a copy whose turn moves, because others come to rest.
+	maxTickGap = steadyTicks * syncset.Tick
+)
+
 // For step.go.
 const (
 	// EarlyTick lets a step that happens anyway run the timers, and save a wake-up.

@@ -21,6 +21,7 @@ type scratch struct {
 	units    []*unit
 	watching []*unit // Those that only hear from their standby.
 	logged   []shard.ID
+	ticking  []*unit
 	warmer   replica.Warmer
 }
 

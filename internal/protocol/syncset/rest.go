@@ -69,6 +69,17 @@ func (s *Set) MayRest(sentry *Set) bool {
 		(s.primary == nil || s.primary.idle() && s.SharesRounds(sentry)) && s.Calm()
 }
 
+// FollowsCalmly reports that this Set does not lead, and that a sentry meets every fault of its members.
+func (s *Set) FollowsCalmly(sentry *Set) bool {
+	return s.primary == nil && s.cohort == sentry.cohort && s.Calm() && !s.index.Lacking()
+}
+
+// SkipTick takes the place of Tick for a secondary that FollowsCalmly.
+func (s *Set) SkipTick() {
+	s.index.Tick()
+	s.chores.justWoken = true
+}
+
 func (p *primary) idle() bool {
 	last := p.copy.Last().Position
 	return p.noticed == last && p.writes.Idle() &&
@@ -82,7 +93,7 @@ func (s *Set) expiresSoon(at shard.WallTime) bool {
 // chores is what a resting Set still needs now and then.
 type chores struct {
 	resting   bool
-	justWoken bool // It has had no tick since.
+	justWoken bool // It has had no tick since, or has skipped the last.
 	listed    bool // In Node.choresLeft.
 	expiry    shard.WallTime
 }

@@ -57,6 +57,20 @@ func (b *Branch) MayRest(sentry *Branch) bool {
 		!slices.ContainsFunc(b.children, unfed) && !slices.ContainsFunc(b.watchers, untold)
 }
 
+// FlowsBeside reports that the branch is fresh, gets its feed where a sentry does, and has no child that is behind.
+func (b *Branch) FlowsBeside(sentry *Branch) bool {
+	behind := func(ch *child) bool { return !ch.listens() || ch.sent < b.copy.Committed().Position && !b.held }
+	if b.rebuild.since != 0 || slices.ContainsFunc(b.children, behind) {
+		return false
+	}
+	if b.copy.IsMember() {
+		return b.host.Now.Sub(b.copy.Proven()) < staleAfter
+	}
+	r := b.route
+	sound := r != nil && r.doubt.since == 0 && r.lateSince == 0 && !r.place.seeded
+	return sound && r == sentry.route && b.streamsBeside(sentry) && !b.stale()
+}
+
 func (b *Branch) settledBeside(sentry *Branch) bool {
 	r, s := b.route, &b.standby
 	if r == nil || r != sentry.route || r.place.seeded || r.parent == nil || !b.streamsBeside(sentry) {
