@@ -227,7 +227,9 @@ func ParseEntry(raw []byte) (Entry, error) {
 	e.Hash = Hash(binary.LittleEndian.Uint64(raw))
 	r := reader{rest: raw[hashBytes:]}
 	e.Position, e.Epoch = Position(r.number()), Epoch(r.number())
-	r.receipt()
+	r.number() // The time, the request and the outcome.
+	r.bytes()
+	r.bytes()
 	for len(r.rest) > 0 {
 		r.effect()
 	}
@@ -287,8 +289,7 @@ func (e Entry) IsExpiry() bool { return len(e.Receipt().Outcome) == 0 }
 // Effects yields the entry's changes in order. They refer to the entry's bytes.
 func (e Entry) Effects() iter.Seq[Effect] {
 	return func(yield func(Effect) bool) {
-		r := e.body()
-		r.receipt()
+		r := e.effects()
 		for len(r.rest) > 0 {
 			if e := r.effect(); !e.Kind.IsMessage() && !yield(e) {
 				return
@@ -298,11 +299,24 @@ func (e Entry) Effects() iter.Seq[Effect] {
 }
 
 // body returns a reader placed after the position and the epoch.
-func (e Entry) body() reader {
-	r := reader{rest: e.raw[hashBytes:]}
-	r.number()
-	r.number()
+func (e Entry) body() reader { return reader{rest: skipNumbers(e.raw[hashBytes:], 2)} }
+
+// effects returns a reader placed at the first effect.
+func (e Entry) effects() reader {
+	r := reader{rest: skipNumbers(e.raw[hashBytes:], 3)}
+	r.bytes()
+	r.bytes()
 	return r
+}
+
+// skipNumbers returns what follows some varints, without working out their values.
+func skipNumbers(b []byte, count int) []byte {
+	for i, digit := range b {
+		if count -= int(^digit >> 7); count == 0 {
+			return b[i+1:]
+		}
+	}
+	return nil
 }
 
 // reader consumes an entry's fields. After a failure it is empty.
@@ -314,6 +328,10 @@ type reader struct {
 func (r *reader) fail() { r.rest, r.failed = nil, true }
 
 func (r *reader) number() uint64 {
+	if b := r.rest; len(b) > 0 && b[0] < 0x80 {
+		r.rest = b[1:]
+		return uint64(b[0])
+	}
 	v, n := binary.Uvarint(r.rest)
 	if n <= 0 {
 		r.fail()

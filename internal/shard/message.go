@@ -68,8 +68,7 @@ func (m Message) Effect() Effect {
 // Messages yields the entry's messages in order. They refer to the entry's bytes.
 func (e Entry) Messages() iter.Seq[Message] {
 	return func(yield func(Message) bool) {
-		r := e.body()
-		r.receipt()
+		r := e.effects()
 		for len(r.rest) > 0 {
 			if e := r.effect(); e.Kind.IsMessage() && !yield(Message{Channel: e.Key, Sharded: e.Kind == publishSharded, Payload: e.Value}) {
 				return

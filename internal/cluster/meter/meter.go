@@ -113,8 +113,8 @@ func KeysOf(w *shard.Write) (keys uint64) {
 }
 
 // Wrote notes a write that a primary has just answered, and that has changed some keys.
-func (m *Meter) Wrote(id shard.ID, keys uint64, arrival shard.Instant) {
-	m.WriteLatency.add(clock.Now().Sub(arrival), keys)
+func (m *Meter) Wrote(id shard.ID, keys uint64, took time.Duration) {
+	m.WriteLatency.add(took, keys)
 	m.shards[id].writes.Add(keys)
 }
 

@@ -58,7 +58,7 @@ func TestSampleFindsRatesAndTheHotKey(t *testing.T) {
 		hot.Call += ReadSample
 		m.Read(hot, start)
 		m.Read(get(3, fmt.Sprint(i)), start.Add(time.Duration(i)*-time.Microsecond))
-		m.Wrote(3, 1, start)
+		m.Wrote(3, 1, clock.Now().Sub(start))
 	}
 	got := m.Traffic(start.Add(2*time.Second), Usage{CPU: 3 * time.Second})
 	if got.Period != 2*time.Second || got.CPU != 2*time.Second || fmt.Sprint(got.Shards, got.Writes) != fmt.Sprint("[1 3] [0 ", rounds, "]") {

@@ -33,16 +33,18 @@ func (t *Term) Write(w *shard.Write, reply Reply) {
 		reply(Result{Refusal: refusal, Config: t.copy.Config()})
 		return
 	}
-	r := request{write: w, reply: reply, since: t.host.Now}
+	r := &t.node.arrived
+	*r = request{write: w, reply: reply, since: t.host.Now}
 	if len(w.Parts) > 0 {
 		r.series = newSeries(w, reply)
 	}
 	if t.leader.InDoubt() {
 		r.needs = OneMember
 	}
-	if t.placeBehind(&r) || r.needs != Unchecked || !t.advance(&r) {
-		t.hold(r)
+	if t.placeBehind(r) || r.needs != Unchecked || !t.advance(r) {
+		t.hold(*r)
 	}
+	*r = request{}
 }
 
 // admit returns why a write that has just arrived is refused, or else counts it.

@@ -25,6 +25,7 @@ type Node struct {
 	holding      []*Term // Those that hold writes.
 	workDone     bool    // A worker has finished since the held writes were last reviewed.
 
+	arrived       request    // The one that Term.Write has. One that is held is copied.
 	evaluation    evaluation // Every evaluation within a step reuses it.
 	stepAt        shard.Instant
 	stepVisits    int // What is left for the step that began at stepAt.
