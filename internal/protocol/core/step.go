@@ -83,10 +83,12 @@ func (c *Core) End() (shard.Instant, error) {
 
 func (c *Core) tickIsDue() bool { return c.host.Now >= max(c.tickAt.Add(-EarlyTick), c.respiteUntil) }
 
-// PutOffTick may come just before End, if it does in every step. It reports that End will leave a long tick to the
-// next step, which must follow at once. This step's answers and frames then do not wait for the tick.
+// PutOffTick may come just before End, if it does in every step. It reports that End will leave a long, early tick to the
+// next step, which should follow at once. This step's answers and frames then do not wait for the tick.
 func (c *Core) PutOffTick() bool {
-	c.tickPutOff = !c.tickPutOff && c.tickIsDue() && c.tickTook > longTick && c.Feeder() == ""
+	early := c.tickIsDue() && c.host.Now < c.tickAt
+	holdsOthersUp := c.tickTook > longTick && c.Feeder() == ""
+	c.tickPutOff = early && holdsOthersUp && !c.tickPutOff
 	return c.tickPutOff
 }
 
