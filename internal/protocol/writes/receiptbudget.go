@@ -9,10 +9,11 @@ import (
 // DefaultReceiptBytes is the default bound on a node's memory of request ids.
 const DefaultReceiptBytes = 192 << 20
 
-// A receipt takes memory for at most lifeSpans of bucketSpan, which are its receiptLife.
 const (
-	lifeSpans   = int(shard.RequestMemory/bucketSpan) + 2
-	receiptLife = time.Duration(lifeSpans) * time.Duration(bucketSpan) * time.Millisecond
+	// receiptLife is the longest that a receipt takes memory.
+	receiptLife = time.Duration(shard.RequestMemory+2*bucketSpan) * time.Millisecond
+	// A bucket is dropped within lifeSpans of bucketSpan from its start, if its copy gets ticks.
+	lifeSpans = int(shard.RequestMemory/bucketSpan) + 1
 )
 
 // releases has the bytes that will be freed in each bucketSpan from now on.
