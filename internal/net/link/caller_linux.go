@@ -2,13 +2,20 @@ package link
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
+// These calls cannot block, so they skip telling the scheduler, as poll.ReadNow does. Telling it would wake
+// the runtime's monitor thread, which then looks at a mostly idle process every 20 µs for a while.
+
 func askKernel(fd int) Caller {
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
+	var info unix.TCPInfo
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 {
 		return Caller{}
 	}
 	return Caller{
@@ -24,11 +31,14 @@ func askKernel(fd int) Caller {
 }
 
 func promptKernel(fd int) int {
-	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) // It only saves time.
+	on := int32(1)
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, // It only saves time.
+		uintptr(unsafe.Pointer(&on)), unsafe.Sizeof(on), 0)
 	return unreadIn(fd)
 }
 
 func unreadIn(fd int) int {
-	unread, _ := unix.IoctlGetUint32(fd, unix.SIOCINQ) // Zero if it fails.
+	var unread int32 // It stays zero if the call fails.
+	_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, uintptr(fd), unix.SIOCINQ, uintptr(unsafe.Pointer(&unread)))
 	return int(unread)
 }
