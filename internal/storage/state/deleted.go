@@ -118,7 +118,7 @@ func (sc *scanner) gatherLive(t *table, h *hider) (erased bool) {
 			return sc.effort.spend(1)
 		}
 		sc.overlay = append(sc.overlay, sc.arena.keepRow(row))
-		return room.spend(row)
+		return room.spend(&row)
 	})
 	return erased
 }

@@ -204,7 +204,14 @@ func (r *reader) take(n uint64) []byte {
 	return b
 }
 
-func (r *reader) bytes() []byte { return r.take(r.number()) }
+func (r *reader) bytes() []byte {
+	if rest := r.rest; len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) { // Most lengths take one byte.
+		end := 1 + int(rest[0])
+		r.rest = rest[end:]
+		return rest[1:end:end]
+	}
+	return r.take(r.number())
+}
 
 func (r *reader) err(what string) error {
 	if r.failed {

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -145,12 +146,13 @@ func (sc *scanner) offerPage(p *page) error {
 		}
 	}
 	for len(r.rest) > 0 && !sc.full { // Nothing is left to merge, so the rows are parsed in their places.
-		sc.rows = append(sc.rows, shard.Row{Key: r.bytes()})
+		sc.rows = slices.Grow(sc.rows, 1)[:len(sc.rows)+1]
 		row := &sc.rows[len(sc.rows)-1]
+		row.Key = r.bytes()
 		if err := fillRow(row, r.bytes()); err != nil {
 			return err
 		}
-		sc.full = !sc.room.spend(*row)
+		sc.full = !sc.room.spend(row)
 	}
 	return nil
 }

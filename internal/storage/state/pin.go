@@ -162,7 +162,7 @@ func (v *View) gatherPinned(sc *scanner) (erased bool) {
 			return true
 		}
 		sc.overlay = append(sc.overlay, sc.arena.keepRow(row))
-		return room.spend(row)
+		return room.spend(&row)
 	})
 	for _, row := range p.replaced {
 		if row.Exists() && bytes.Compare(sc.low, row.Key) <= 0 && bytes.Compare(row.Key, sc.high) < 0 {

@@ -43,8 +43,8 @@ func (w *scanRange) compare(a, b []byte) int {
 type pageBudget struct{ rows, bytes int }
 
 // spend counts a row, and reports whether there is room for another.
-func (b *pageBudget) spend(row shard.Row) bool {
-	if row.Exists() {
+func (b *pageBudget) spend(row *shard.Row) bool {
+	if row.Version != 0 {
 		b.rows--
 		b.bytes -= len(row.Key) + len(row.Value)
 	}
@@ -214,7 +214,7 @@ func (sc *scanner) goesOn(room *pageBudget, row shard.Row) bool {
 	if !row.Exists() {
 		sc.spareDeletes--
 	}
-	return room.spend(row) && sc.spareDeletes >= 0
+	return room.spend(&row) && sc.spareDeletes >= 0
 }
 
 func (sc *scanner) deletes() int {
@@ -278,6 +278,6 @@ func (sc *scanner) takeOverlay() {
 func (sc *scanner) take(row shard.Row) {
 	if row.Exists() {
 		sc.rows = append(sc.rows, row)
-		sc.full = !sc.room.spend(row)
+		sc.full = !sc.room.spend(&row)
 	}
 }
