@@ -44,6 +44,11 @@ type largeChunk = [4 * chunkBytes]byte
 
 var largeChunks = sync.Pool{New: func() any { return new(largeChunk) }}
 
+// fullChunk holds a frame that its sender has filled. A gateway gets many of those.
+type fullChunk = [wire.FullFrameBytes + len(largeChunk{})]byte
+
+var fullChunks = sync.Pool{New: func() any { return new(fullChunk) }}
+
 func borrow() []byte { return chunks.Get().(*chunk)[:0] }
 
 // release takes a slice that starts where borrow's did. It ignores others.
@@ -55,6 +60,8 @@ func release(b []byte) {
 		chunks.Put((*chunk)(b[:cap(b)]))
 	case len(largeChunk{}):
 		largeChunks.Put((*largeChunk)(b[:cap(b)]))
+	case len(fullChunk{}):
+		fullChunks.Put((*fullChunk)(b[:cap(b)]))
 	}
 }
 
@@ -171,10 +178,13 @@ func (c *Conn) makeRoom(size int) bool {
 
 // largerBuffer returns one for more than a chunk. Under a bound it has just the size that was counted.
 func (c *Conn) largerBuffer(size int) []byte {
-	if c.heldIn.all == nil && size <= len(largeChunk{}) {
-		return largeChunks.Get().(*largeChunk)[:0]
+	switch {
+	case c.heldIn.all != nil || size > len(fullChunk{}):
+		return make([]byte, 0, size)
+	case size > len(largeChunk{}):
+		return fullChunks.Get().(*fullChunk)[:0]
 	}
-	return make([]byte, 0, size)
+	return largeChunks.Get().(*largeChunk)[:0]
 }
 
 // explain finds the cause of a failed read. The kernel reports a timeout once, to

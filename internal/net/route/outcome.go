@@ -224,6 +224,9 @@ type ending struct {
 	result Result
 }
 
+// keptEndings is the longest list that is used again. One answer ends all the calls that were merged with it.
+const keptEndings = 512
+
 var spareEndings = sync.Pool{New: func() any { return new([]ending) }}
 
 // end returns the call's Result, to be filled in before another call ends.
@@ -268,7 +271,7 @@ func (r *Router) unlock() {
 		c.to.Receive(result)
 		c.recycle()
 	}
-	if clear(*ended); len(*ended) <= 2*responseBatch {
+	if clear(*ended); len(*ended) <= keptEndings {
 		*ended = (*ended)[:0]
 		spareEndings.Put(ended)
 	}

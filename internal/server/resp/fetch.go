@@ -100,9 +100,8 @@ func (p *part) Receive(r *route.Result) {
 		p.drop(rows, size)
 	default:
 		p.served, p.position, p.rows, p.bytes = true, r.Response.Position, append(p.rows, rows...), slices.Grow(p.bytes, size)
-		for i := range p.rows {
-			row := &p.rows[i]
-			row.Key, row.Value = p.keep(row.Key), p.keep(row.Value)
+		for i := range rows {
+			p.rows[i].Key, p.rows[i].Value = p.keep(rows[i].Key), p.keep(rows[i].Value)
 		}
 	}
 	if len(p.dropped) > 0 {
