@@ -45,15 +45,28 @@ func (l *Line) Turn() Turn { return Turn{line: l} }
 
 // Begin waits for a turn to work on this many bytes of requests.
 func (t *Turn) Begin(bytes int) {
-	if t.held || bytes <= SmallBytes || t.line == nil {
+	if bytes <= SmallBytes || t.line == nil || t.TryBegin(bytes) {
 		return
+	}
+	t.yields = true
+	t.line.await()
+	t.hold(bytes)
+}
+
+// TryBegin is Begin if that needs no wait, and reports whether the turn is held.
+func (t *Turn) TryBegin(bytes int) bool {
+	if t.held || t.line == nil {
+		return t.held
 	}
 	select {
 	case t.line.places <- struct{}{}:
+		t.hold(bytes)
 	default:
-		t.yields = true
-		t.line.await()
 	}
+	return t.held
+}
+
+func (t *Turn) hold(bytes int) {
 	if t.held = true; t.line.bytes.Add(int64(bytes)) >= yieldBytes {
 		t.line.bytes.Store(0)
 		t.yields = true

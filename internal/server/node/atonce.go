@@ -38,7 +38,9 @@ func (c *client) serveAtOnce() (done bool) {
 	if c.workspace == nil {
 		return true
 	}
-	if c.sendGathered() != nil || c.fruitless > 0 || c.conn.Backlog() > clientBacklog {
+	unsent := c.sendGathered()
+	c.turn.End()
+	if unsent != nil || c.fruitless > 0 || c.conn.Backlog() > clientBacklog {
 		c.begun.handedOver = true
 		return false
 	}

@@ -75,7 +75,7 @@ func (c *client) serveGets(arrival shard.Instant) {
 }
 
 func (c *client) answerGet(turn *readturn.Turn, get *wire.PlainGet, p *state.Probe) bool {
-	if !turn.Find(p) || p.Type != shard.TypeString || p.Position < get.After || len(p.Value) > c.answerRoom() {
+	if !turn.Find(p) || p.Type != shard.TypeString || p.Position < get.After || !c.makeRoom(len(p.Value)) {
 		return false
 	}
 	out := wire.AppendPlainAnswer(c.out, get.Call, wire.Get, p.Position, p.Row)
@@ -86,12 +86,10 @@ func (c *client) answerGet(turn *readturn.Turn, get *wire.PlainGet, p *state.Pro
 	return true
 }
 
-// answerRoom returns how many bytes of answers may gather before the connection must send them, or wait for a turn.
-func (c *client) answerRoom() int {
-	if c.turn.Held() {
-		return wire.FullFrameBytes - len(c.out)
-	}
-	return state.SparingBytes/2 - len(c.out)
+// makeRoom reports that so many more bytes of answers may gather before they are sent. Much needs a turn, which it takes only if one is free.
+func (c *client) makeRoom(bytes int) bool {
+	gathered := len(c.out) + bytes
+	return gathered <= state.SparingBytes/2 || gathered <= wire.FullFrameBytes && c.turn.TryBegin(gathered)
 }
 
 func (c *client) addToBatch(get *wire.PlainGet) {
