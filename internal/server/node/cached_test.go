@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/net/admit"
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -76,5 +77,21 @@ func TestTheCacheAnswersOnlyWhatTheReadRuleAllows(t *testing.T) {
 		if served != c.want || served && (string(p.Value) != "v" || p.Position != 1) {
 			t.Errorf("with %s, the cache gave %+v, served: %v", name, p.Row, served)
 		}
+	}
+}
+
+func TestCachedAnswersGatherOnlyInATurn(t *testing.T) {
+	line := admit.NewLine()
+	var others []*admit.Turn
+	for other := new(line.Turn()); other.TryBegin(1); other = new(line.Turn()) {
+		others = append(others, other)
+	}
+	c := &client{turn: line.Turn(), workspace: new(workspace)}
+	if !c.makeRoom(state.SparingBytes/2) || c.makeRoom(state.SparingBytes/2+1) {
+		t.Error("with no turn free, want room for little")
+	}
+	others[0].End()
+	if !c.makeRoom(wire.FullFrameBytes) || !c.turn.Held() || c.makeRoom(wire.FullFrameBytes+1) {
+		t.Error("with a turn free, want it taken, and room for a frame")
 	}
 }

@@ -132,7 +132,8 @@ func TestASmallFrameGathersLittleBeforeItsTurn(t *testing.T) {
 	c, client := startOneShard(t)
 	written, err := client.Put(t.Context(), "k", make([]byte, valueBytes))
 	noError(t, err)
-	conn, get := dialRaw(t, c.Addr()), wire.Request{Verb: wire.Get, Keys: [][]byte{[]byte("k")}, After: written.Position, MaxAge: shard.MaxAge}
+	keys := [][]byte{[]byte("k"), []byte("absent")} // For a read of one key, see TestCachedAnswersGatherOnlyInATurn.
+	conn, get := dialRaw(t, c.Addr()), wire.Request{Verb: wire.Get, Keys: keys, After: written.Position, MaxAge: shard.MaxAge}
 	conn.ask(encoded(get))
 	_, err = conn.Write(frameOf(8, get))
 	noError(t, err)
