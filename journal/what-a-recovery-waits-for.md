@@ -120,4 +120,4 @@ These are runs of `cascade verify events` on three processors, which up to five 
 
 Two of these stops were only late: the one with the setting, and the autoscaler's. In both, the control store took over 10 s to start on the starved processors, and `status` showed every shard writable just after the 20 s, with no node started. The last full run with the setting had three clusters at a time, no stop in 42 trials, and no wait over 10.3 s.
 
-A reboot at once after the loss of a region still stops groups of five and nine by default, as [it must](#a-reboot-after-the-loss-of-a-region). No trial lost a write.
+A reboot at once after the loss of a region still stops groups of five and nine by default, as [it must](#a-reboot-after-the-loss-of-a-region). A later run of that row stopped 2 of 3 trials for each of those sizes, and 0 of 6 with the setting. No trial lost a write.
