@@ -58,6 +58,7 @@ type Options struct {
 	// the program runs. Leave it empty for a cluster without credentials.
 	Credentials string
 	// Database is that of the client's sessions. Session.In reaches any other.
+	// The default is that of a confined token, or else 0.
 	Database Database
 }
 
@@ -91,6 +92,9 @@ func Dial(ctx context.Context, addr string, opts Options) (*Client, error) {
 	router, err := route.Dial(ctx, route.Seeds(addr), route.Options{Region: opts.Region, Zone: opts.Zone, Prefer: opts.Prefer, Credentials: credentials})
 	if err != nil {
 		return nil, err
+	}
+	if within := router.Within(); within != nil && opts.Database == 0 {
+		opts.Database = within.Database
 	}
 	c := &Client{router: router, birth: birth, born: route.NameMoment(), shards: router.Layout().Shards(), timeout: opts.Timeout, database: opts.Database}
 	c.Session, c.start = c.NewSession(), c.NewSession().seen

@@ -64,7 +64,7 @@ func (c *Client) theseOrAll(only []ShardID) []ShardID {
 func (c *Client) readInto(session *route.Session, shards []ShardID, left time.Duration) bool {
 	answered := make(chan bool, len(shards))
 	for _, id := range shards {
-		req := wire.Request{Verb: wire.Get, Shard: id, Keys: [][]byte{shard.KeyIn(id, c.shards)}, MaxAge: c.birth.Cap(shard.MaxAge)}
+		req := wire.Request{Verb: wire.Get, Shard: id, Keys: [][]byte{c.router.KeyIn(id)}, MaxAge: c.birth.Cap(shard.MaxAge)}
 		c.router.Submit(&req, route.Plan{Timeout: left, Session: session}, route.ReceiverFunc(func(r *route.Result) { answered <- r.Err == nil }))
 	}
 	over := time.After(left) // The caller may be a callback, which holds up the answers.

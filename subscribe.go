@@ -102,6 +102,9 @@ func (s *Subscription) Add(ctx context.Context, channels ...string) error {
 	named := make([]shard.Channel, len(channels))
 	for i, name := range channels {
 		named[i].Name = name
+		if within := s.client.router.Within(); !within.HasChannel([]byte(name)) { // A node would only withhold its messages.
+			return &Error{Refusal: *wire.ErrOutside(within)}
+		}
 	}
 	if _, bad := s.channels.Subscribe(ctx, named); bad != nil {
 		failure := *bad

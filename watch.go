@@ -81,7 +81,7 @@ func (s *Session) Head(ctx context.Context, id ShardID) (Position, error) {
 	if int(id) >= s.client.shards {
 		return 0, invalid("there is no shard %d; the cluster has %d", id, s.client.shards)
 	}
-	item, err := s.In(0).Type(ctx, string(shard.KeyIn(id, s.client.shards)), MaxAge(0))
+	item, err := s.In(0).Type(ctx, string(s.client.router.KeyIn(id)), MaxAge(0))
 	return item.Position, err
 }
 

@@ -54,7 +54,7 @@ type redisSource struct {
 func newRedisSource(cmd *cobra.Command) *redisSource {
 	s, flags := new(redisSource), cmd.Flags()
 	flags.StringVar(&s.from, "from", "", "an RDB file, cascade://HOST:PORT, or the `URL` redis[s]://[USER:PASSWORD@]HOST:PORT; $REDISCLI_AUTH may give the password")
-	flags.StringVar(&s.credentials, "from-credentials", "", "`folder` with the admin's credentials of a Cascade that is the source")
+	flags.StringVar(&s.credentials, "from-credentials", "", "`folder` with the credentials for a Cascade that is the source: the admin's, or a token with --feeds")
 	flags.BoolVar(&s.follow, "follow", false, "go on with the server's changes until interrupted")
 	flags.Uint32Var(&s.database, "database", 0, "the `number` of the source's database (default the URL's, or 0)")
 	flags.Var(&s.into, "into", "the `number` of the database of Cascade that gets its keys")

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -30,6 +31,7 @@ within two seconds of the file node/tokens reaching a node, with no restart.`)
 		return err
 	}
 	var level string
+	var given termsFlags
 	add := &cobra.Command{
 		Use: "add NAME", Short: "Make a token, in a new folder for its client", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -37,17 +39,26 @@ within two seconds of the file node/tokens reaching a node, with no restart.`)
 			if err != nil {
 				return err
 			}
-			return remind(cmd, fmt.Sprintf("Made a %s token in %s.", access, master.Client(args[0])), master.AddToken(args[0], access))
+			terms, err := given.terms(cmd, access)
+			if err != nil {
+				return err
+			}
+			news := fmt.Sprintf("Made a %s token in %s.", access, master.Client(args[0]))
+			if text := terms.String(); text != "" {
+				news += " It has " + text + "."
+			}
+			return remind(cmd, news, master.AddToken(args[0], access, terms))
 		},
 	}
 	add.Flags().StringVar(&level, "access", auth.ReadOnly.String(), "read-only, read-write or admin")
+	given.add(add)
 	cmd.AddCommand(add, &cobra.Command{
 		Use: "revoke NAME", Short: "Withdraw a token, from open connections too", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return remind(cmd, "Revoked "+args[0]+".", master.RevokeToken(args[0]))
 		},
 	}, &cobra.Command{
-		Use: "list", Short: "List each token's name and access", Args: cobra.NoArgs,
+		Use: "list", Short: "List each token's name, access and terms", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			grants, err := master.Tokens()
 			if err != nil {
@@ -55,7 +66,7 @@ within two seconds of the file node/tokens reaching a node, with no restart.`)
 			}
 			w := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 			for _, g := range grants {
-				fmt.Fprintf(w, "%s\t%s\n", g.Name, g.Access)
+				fmt.Fprintln(w, strings.TrimSpace(fmt.Sprintf("%s\t%s\t%s", g.Name, g.Access, g.Terms)))
 			}
 			return w.Flush()
 		},

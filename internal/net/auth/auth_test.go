@@ -48,7 +48,7 @@ func TestInitIsPrivateAndNeverOverwrites(t *testing.T) {
 		return nil
 	}))
 	for _, name := range []string{"admin", "../node", "", "A b", token} {
-		if err := m.AddToken(name, Admin); err == nil {
+		if err := m.AddToken(name, Admin, Terms{}); err == nil {
 			t.Errorf("a token was named %q", name)
 		}
 	}
@@ -126,12 +126,12 @@ func TestAKilledStepLeavesNoOldAuthorityInForce(t *testing.T) {
 
 func TestAClientsFolderThatCannotBeWrittenHoldsUpNoOtherToken(t *testing.T) {
 	m := newMaster(t)
-	must(t, m.AddToken("app", ReadWrite))
+	must(t, m.AddToken("app", ReadWrite, Terms{}))
 	trust := filepath.Join(m.Client("app"), TrustFile)
 	must(t, os.Remove(trust))
 	must(t, os.MkdirAll(filepath.Join(trust, "in-the-way"), 0o700))
 	must(t, m.RevokeToken("read-only"))
-	must(t, m.AddToken("web", ReadWrite))
+	must(t, m.AddToken("web", ReadWrite, Terms{}))
 	_, err := os.Stat(filepath.Join(m.Client("web"), TrustFile))
 	must(t, err)
 	if m.Renew() == nil {
@@ -176,7 +176,7 @@ func TestOnlyAnAdminChanges(t *testing.T) {
 }
 
 func TestTokenListTakesAnyLineEnd(t *testing.T) {
-	text := string(formatTokens([]Grant{{"a", Admin, hashOf("x")}, {"b", ReadOnly, hashOf("y")}}))
+	text := string(formatTokens([]Grant{{"a", Admin, Terms{}, hashOf("x")}, {"b", ReadOnly, Terms{}, hashOf("y")}}))
 	for _, end := range []string{"\r\n", "\r"} {
 		if grants, err := parseTokens(strings.ReplaceAll(text, "\n", end)); string(formatTokens(grants)) != text {
 			t.Errorf("%q: got %v, %v", end, grants, err)
@@ -185,7 +185,7 @@ func TestTokenListTakesAnyLineEnd(t *testing.T) {
 }
 
 func FuzzTokenList(f *testing.F) {
-	f.Add(string(formatTokens([]Grant{{"a", Admin, hashOf("x")}})))
+	f.Add(string(formatTokens([]Grant{{"a", Admin, Terms{}, hashOf("x")}})))
 	f.Fuzz(func(t *testing.T, text string) {
 		grants, err := parseTokens(text)
 		if err != nil {

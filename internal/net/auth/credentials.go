@@ -52,7 +52,7 @@ type edition struct {
 	oldest   generation        // Keys before it are withdrawn.
 	identity []tls.Certificate // One, or none for a client.
 	gateway  bool              // The identity is a gateway's.
-	tokens   map[tokenHash]Access
+	tokens   map[tokenHash]*Rights
 	verified *verified // Replaced with the roots and the identity.
 
 	replaced context.Context // Ends when there is a newer edition.
@@ -198,10 +198,7 @@ func (c *Credentials) adoptTokens(e *edition, hashes string) error {
 	if err != nil {
 		return err
 	}
-	e.hashes, e.tokens = hashes, make(map[tokenHash]Access, len(grants))
-	for _, g := range grants {
-		e.tokens[g.hash] = g.Access
-	}
+	e.hashes, e.tokens = hashes, rightsOf(grants, e.tokens)
 	return nil
 }
 

@@ -39,7 +39,7 @@ func (m Master) renewGateways(newest tls.Certificate) error {
 	old, _ := textfile.Read(path) // If it fails, no grant matches.
 	if !slices.ContainsFunc(grants, func(g Grant) bool { return g.hash == hashOf(string(bytes.TrimSpace(old))) }) {
 		token := newToken()
-		grants = append(slices.DeleteFunc(grants, func(g Grant) bool { return g.Name == gatewayToken }), Grant{gatewayToken, ReadWrite, hashOf(token)})
+		grants = append(slices.DeleteFunc(grants, func(g Grant) bool { return g.Name == gatewayToken }), Grant{Name: gatewayToken, Access: ReadWrite, hash: hashOf(token)})
 		if err := writeSecret(path, []byte(token+"\n")); err != nil {
 			return err
 		}

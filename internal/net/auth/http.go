@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// Guard protects a node's HTTP port. Reading takes any token. Other methods take an
+// Guard protects a node's HTTP port. Reading takes any token that is not confined. Other methods take an
 // admin's. Without a token, /healthz and /readyz give only their status.
 //
 // With or without credentials, it turns away what another site's page asks of a browser.
@@ -16,17 +16,20 @@ func (c *Credentials) Guard(next http.Handler) http.Handler {
 	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Frame-Options", "DENY")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		needs, has := accessFor(r), c.Check(tokenOf(r))
+		rights := c.RightsOf(tokenOf(r))
+		needs, has := accessFor(r), rights.Access
 		switch {
 		case c == nil && !isLocalHost(r.Host):
 			http.Error(w, "a node without credentials answers only to localhost or an IP address", http.StatusMisdirectedRequest)
 		case r.Header.Get("Sec-Fetch-Site") == "cross-site" && (r.Header.Get("Sec-Fetch-Dest") != "document" || needs == Admin):
 			http.Error(w, "another site's page may only link to this one", http.StatusForbidden)
+		case rights.Within != nil && !isProbe(r):
+			http.Error(w, "NOPERM this token is confined, and these pages show other keys and tokens", http.StatusForbidden)
 		case has >= needs:
 			next.ServeHTTP(w, r)
 		case has != None:
 			http.Error(w, fmt.Sprintf("NOPERM this takes an %s token, and yours is %s", needs, has), http.StatusForbidden)
-		case needs == ReadOnly && (r.URL.Path == "/healthz" || r.URL.Path == "/readyz"):
+		case needs == ReadOnly && isProbe(r):
 			next.ServeHTTP(statusOnly{w}, r)
 		default:
 			w.Header().Set("WWW-Authenticate", `Basic realm="Cascade: any name, and a token as the password"`)
@@ -34,6 +37,8 @@ func (c *Credentials) Guard(next http.Handler) http.Handler {
 		}
 	}))
 }
+
+func isProbe(r *http.Request) bool { return r.URL.Path == "/healthz" || r.URL.Path == "/readyz" }
 
 // Knows reports whether a request has a valid token.
 func (c *Credentials) Knows(r *http.Request) bool { return c.Check(tokenOf(r)) != None }

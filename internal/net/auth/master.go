@@ -87,7 +87,7 @@ func (m Master) fill(reach Reach) error {
 		return err
 	}
 	for access := ReadOnly; access <= Admin; access++ {
-		if err := m.AddToken(access.String(), access); err != nil {
+		if err := m.AddToken(access.String(), access, Terms{}); err != nil {
 			return err
 		}
 	}
@@ -225,7 +225,10 @@ func (m Master) writeTokens(grants []Grant) error {
 }
 
 // AddToken makes a token, in the folder that Client returns.
-func (m Master) AddToken(name string, access Access) error {
+func (m Master) AddToken(name string, access Access, terms Terms) error {
+	if err := terms.check(access); err != nil {
+		return err
+	}
 	return m.editTokens(name, func(grants []Grant, at int) ([]Grant, error) {
 		if at >= 0 {
 			return nil, fmt.Errorf("there is a token named %s already", name)
@@ -234,7 +237,7 @@ func (m Master) AddToken(name string, access Access) error {
 			return nil, err
 		}
 		token := newToken()
-		return append(grants, Grant{name, access, hashOf(token)}), writeSecret(filepath.Join(m.Client(name), TokenFile), []byte(token+"\n"))
+		return append(grants, Grant{name, access, terms, hashOf(token)}), writeSecret(filepath.Join(m.Client(name), TokenFile), []byte(token+"\n"))
 	})
 }
 

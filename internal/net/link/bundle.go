@@ -157,7 +157,7 @@ type assembly struct {
 // bundleKey keeps a connection out of a bundle that has other rights.
 type bundleKey struct {
 	name   string
-	access auth.Access
+	rights *auth.Rights
 }
 
 type partialBundle struct {
@@ -204,7 +204,7 @@ func (m *Mesh) serveBundled(c *Conn, h Hello) {
 		return
 	}
 	waiting, cancel := context.WithTimeout(m.ctx, m.tuning.helloTimeout)
-	b, last := m.bundles.join(waiting, bundleKey{h.Bundle, h.Access}, c)
+	b, last := m.bundles.join(waiting, bundleKey{h.Bundle, h.Rights}, c)
 	if cancel(); b == nil {
 		return
 	}

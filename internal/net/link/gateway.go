@@ -44,7 +44,7 @@ func (g Gateway) Serve(nc net.Conn, first []byte, serve func(*Conn, Hello), ende
 	if err == nil {
 		err = writeGreeting(nc, Welcome{
 			Cluster: g.Cluster, Region: g.Region, Zone: g.Zone, Machine: g.Machine, Version: hello.Version, Level: shard.NewestLevel,
-			Clock: clock.Now(), Wall: g.TimeOfDay(),
+			Clock: clock.Now(), Wall: g.TimeOfDay(), Within: hello.Rights.Within,
 		})
 	} else if refused, ok := asRefusal(err); ok {
 		_ = writeRefusal(nc, refused.Reason) // The client is turned away whether it hears why or not.
@@ -61,28 +61,28 @@ func (g Gateway) Serve(nc net.Conn, first []byte, serve func(*Conn, Hello), ende
 	if g.Callers != nil {
 		open, closed := context.WithCancel(context.Background())
 		c.Defer(closed)
-		g.keepWhileValid(open, c, token, hello.Access)
+		g.keepWhileValid(open, c, token, hello.Rights)
 	}
 	serve(c, hello)
 	c.attend()
 }
 
 // keepWhileValid checks a token now and after each change of the credentials, until open ends.
-func (g Gateway) keepWhileValid(open context.Context, c *Conn, token string, access auth.Access) {
+func (g Gateway) keepWhileValid(open context.Context, c *Conn, token string, rights *auth.Rights) {
 	judged := g.Callers.Current()
-	if g.Callers.Check(token) != access {
+	if g.Callers.RightsOf(token) != rights {
 		c.Close()
 		return
 	}
-	stop := context.AfterFunc(judged, func() { g.keepWhileValid(open, c, token, access) })
+	stop := context.AfterFunc(judged, func() { g.keepWhileValid(open, c, token, rights) })
 	context.AfterFunc(open, func() { stop() })
 }
 
 func (g Gateway) admit(h *Hello) error {
 	var common bool
-	h.Access = g.Callers.Check(h.Token)
+	h.Rights = g.Callers.RightsOf(h.Token)
 	switch h.Version, common = wire.Spoken().Agree(h.Speaks); {
-	case h.Access == auth.None: // First, since other refusals name the cluster.
+	case h.Rights.Access == auth.None: // First, since other refusals name the cluster.
 		return denial("a gateway takes only a valid token")
 	case !common:
 		return refusal("no wire version in common: the gateway speaks %v, and the caller %v", wire.Spoken(), h.Speaks)

@@ -55,7 +55,7 @@ type Hello struct {
 	Region  shard.Region    `json:"region,omitempty"`
 	Level   shard.Level     `json:"level,omitempty"` // The newest that the dialler supports.
 	Token   string          `json:"token,omitempty"`
-	Access  auth.Access     `json:"-"` // What the node grants. It takes the place of Token.
+	Rights  *auth.Rights    `json:"-"` // What the node grants. It takes the place of Token.
 
 	// A peer's connection is one of those that make up a session of a lane.
 	Lane    wire.Lane `json:"lane,omitempty"`
@@ -75,15 +75,16 @@ type Hello struct {
 
 // Welcome answers a Hello.
 type Welcome struct {
-	Cluster shard.ClusterID `json:"cluster"`
-	Node    shard.NodeID    `json:"node"`
-	Region  shard.Region    `json:"region"`
-	Zone    shard.Zone      `json:"zone,omitempty"`    // A gateway's. The layout has the nodes'.
-	Version wire.Version    `json:"version"`           // Of all frames on this connection.
-	Clock   shard.Instant   `json:"clock,omitempty"`   // The node's, for a client.
-	Wall    shard.WallTime  `json:"wall,omitempty"`    // The cluster's time of day, for a client.
-	Machine shard.MachineID `json:"machine,omitempty"` // So that a client can tell whether it shares the node's clocks.
-	Level   shard.Level     `json:"level,omitempty"`   // The newest that the node supports.
+	Cluster shard.ClusterID    `json:"cluster"`
+	Node    shard.NodeID       `json:"node"`
+	Region  shard.Region       `json:"region"`
+	Zone    shard.Zone         `json:"zone,omitempty"`    // A gateway's. The layout has the nodes'.
+	Version wire.Version       `json:"version"`           // Of all frames on this connection.
+	Clock   shard.Instant      `json:"clock,omitempty"`   // The node's, for a client.
+	Wall    shard.WallTime     `json:"wall,omitempty"`    // The cluster's time of day, for a client.
+	Machine shard.MachineID    `json:"machine,omitempty"` // So that a client can tell whether it shares the node's clocks.
+	Level   shard.Level        `json:"level,omitempty"`   // The newest that the node supports.
+	Within  *shard.Confinement `json:"within,omitempty"`  // That of the client's token.
 
 	// Asked is on the dialler's clock, from just before its Hello left. The node read Clock after that.
 	Asked shard.Instant `json:"-"`

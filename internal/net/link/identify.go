@@ -97,13 +97,13 @@ func (m *Mesh) secureAccepted(tcp net.Conn, hadTurn bool) (net.Conn, error) {
 	return c, nil
 }
 
-// identify sets h.Access, or refuses. A server's certificate allows everything,
+// identify sets h.Rights, or refuses. A server's certificate allows everything,
 // and a token only what a client does, whatever its hello claims.
 func (m *Mesh) identify(nc net.Conn, h *Hello) error {
 	token, client, credentials := h.Token, h.Kind.fromClient(), m.options.Credentials
 	h.Token = ""
 	if credentials == nil {
-		h.Access = auth.Admin
+		h.Rights = auth.Admin.Rights()
 		return nil
 	}
 	c := nc.(*secureConn)
@@ -112,16 +112,16 @@ func (m *Mesh) identify(nc net.Conn, h *Hello) error {
 		return denial("only Redis clients may use a version of TLS below 1.3")
 	}
 	chain, judged := secured.PeerCertificates, credentials.Current()
-	judge := func(distrust error) (auth.Access, error) {
-		switch access := credentials.Check(token); {
+	judge := func(distrust error) (*auth.Rights, error) {
+		switch rights := credentials.RightsOf(token); {
 		case distrust == nil:
-			return auth.Admin, nil
+			return auth.Admin.Rights(), nil
 		case !client || token == "":
-			return auth.None, denial("this takes a certificate of the cluster's servers: " + distrust.Error())
-		case access == auth.None:
-			return auth.None, denial("the token is not valid")
+			return auth.None.Rights(), denial("this takes a certificate of the cluster's servers: " + distrust.Error())
+		case rights.Access == auth.None:
+			return auth.None.Rights(), denial("the token is not valid")
 		default:
-			return access, nil
+			return rights, nil
 		}
 	}
 	distrust := credentials.VerifyServer(chain)
@@ -129,7 +129,7 @@ func (m *Mesh) identify(nc net.Conn, h *Hello) error {
 		h.Forwarder, h.Router = false, false
 	}
 	granted, err := judge(distrust)
-	if h.Access = granted; err == nil {
+	if h.Rights = granted; err == nil {
 		c.keepWhile(judged, credentials, h.Kind, func() bool { now, _ := judge(credentials.VerifyServer(chain)); return now == granted })
 	}
 	return err

@@ -22,7 +22,7 @@ func TestRoutersTakeNoPlaceFromClients(t *testing.T) {
 	}
 	must(t, dial(ClientOptions{Router: true}))
 	must(t, dial(ClientOptions{Forwarder: true}))
-	if a.admit(Hello{Kind: KindClient, Router: true, Access: auth.ReadWrite}) == nil {
+	if a.admit(Hello{Kind: KindClient, Router: true, Rights: auth.ReadWrite.Rights()}) == nil {
 		t.Error("a client with a token passed the limit by calling itself a router")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/admit"
 	"github.com/cascade-kv/cascade/internal/net/layouts"
 	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -45,10 +46,22 @@ func Dial(ctx context.Context, seeds []string, opts Options) (*Router, error) {
 	opts.Region = cmp.Or(opts.Region, found.From.Region)
 	r := New(found.Layout, opts)
 	r.seeds, r.reach, r.nextRefresh = slices.Clone(seeds), found.Took, r.now()
+	r.within = found.From.Within
 	if found.From.FromGateway() {
 		r.useGateways(seeds)
 	}
 	return r, nil
+}
+
+// Within returns the confinement of the token with which Dial was answered, or nil.
+func (r *Router) Within() *shard.Confinement { return r.within }
+
+// KeyIn returns some key of a shard that the router's token may read.
+func (r *Router) KeyIn(id shard.ID) []byte {
+	if r.within != nil {
+		return shard.RestoreLock(id, len(r.gates))
+	}
+	return shard.KeyIn(id, len(r.gates))
 }
 
 func (o Options) fetcher() layouts.Fetcher {

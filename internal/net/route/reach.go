@@ -176,7 +176,7 @@ func (r *Router) consult(q *inquiry, id shard.ID, p *peer, now shard.Instant, an
 		}
 		answered()
 	})
-	read := &wire.Request{Verb: wire.Get, Shard: id, Keys: [][]byte{shard.KeyIn(id, len(r.gates))}}
+	read := &wire.Request{Verb: wire.Get, Shard: id, Keys: [][]byte{r.KeyIn(id)}}
 	r.askWithin(read, p, within, now, func(result *Result) {
 		if result.Err == nil {
 			q.fresh = append(q.fresh, p)

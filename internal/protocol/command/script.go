@@ -49,6 +49,7 @@ type Script struct {
 	runner   *Runner
 	home     []byte // A key of its shard.
 	database shard.Database
+	within   *shard.Confinement
 	stored   [][]byte // The keys that it has declared.
 	declared map[string]bool
 	clock    Clock // The runner's own.
@@ -95,7 +96,13 @@ func (c *Command) RunsScript() bool { return c != nil && c.Keys == ScriptKeys }
 func IsScript(command shard.Command) bool { return byName[string(command.Name())].RunsScript() }
 
 // NamesNoKey reports that the call's one key only says where it runs.
-func (c Call) NamesNoKey() bool { return c.RunsScript() && string(c.Arguments[1]) == "0" }
+func (c Call) NamesNoKey() bool {
+	if !c.RunsScript() {
+		return false
+	}
+	count, _, _ := cutConfinement(c.Arguments[1])
+	return string(count) == "0"
+}
 
 // eval keeps the changes that a script has made before an error, as Redis does. So that error is its reply, and no refusal.
 func eval(r *Runner) *wire.Refusal {
@@ -105,10 +112,14 @@ func eval(r *Runner) *wire.Refusal {
 	case len(r.args[0]) > MaxScriptBytes:
 		return ErrScriptSize(len(r.args[0]))
 	}
+	within, bad := confinementOf(r.args)
+	if bad != nil {
+		return bad
+	}
 	reply := r.out.Writer
 	s := &Script{
 		Source: r.args[0], Keys: r.keys, Arguments: r.args[2:], ReadOnly: r.command.Has(Reads), Reply: &reply,
-		runner: r, home: r.keys[0], clock: r.Clock, stored: r.keys, database: shard.DatabaseOf(r.keys[0]),
+		runner: r, home: r.keys[0], clock: r.Clock, stored: r.keys, database: shard.DatabaseOf(r.keys[0]), within: within,
 	}
 	if (Call{r.command, r.keys, r.args}).NamesNoKey() {
 		s.Keys, s.stored = nil, nil
@@ -224,6 +235,9 @@ func (s *Script) admit(words [][]byte) (Call, *wire.Refusal) {
 		if call.Keys, ok = s.database.StoreAll(call.Keys); !ok {
 			bad = wire.ErrOtherDatabase
 		}
+	}
+	if bad == nil {
+		bad = s.confine(call)
 	}
 	for i := 0; bad == nil && i < len(call.Keys) && c.Keys != WholeDatabase && s.runner.spend(min(i, 1)); i++ {
 		bad = s.admitKey(c, call.Keys[i])

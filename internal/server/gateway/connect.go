@@ -49,6 +49,10 @@ func (g *gateway) dial(ctx context.Context) (*route.Router, error) {
 	if err != nil {
 		return nil, err
 	}
+	if router.Within() != nil {
+		router.Close()
+		return nil, errors.New("a gateway's own token cannot be confined; give it the gateway folder, and its clients the confined tokens")
+	}
 	layout := router.Layout()
 	first := slices.IndexFunc(layout.Nodes, func(n placement.Node) bool { return n.Addr == g.Seeds[0] })
 	hasNode := slices.ContainsFunc(layout.Nodes, func(n placement.Node) bool { return n.Region == g.Region })

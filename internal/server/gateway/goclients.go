@@ -66,7 +66,7 @@ func (s *goClients) serve(socket net.Conn, first []byte, admitted, ended func())
 		if admitted(); isClosed(s.stopped) { // The greeting may have undone the interruption.
 			return
 		}
-		c := &goClient{goClients: s, conn: conn, access: hello.Access, level: hello.Level}
+		c := &goClient{goClients: s, conn: conn, rights: hello.Rights, level: hello.Level}
 		c.outbox.conn, c.outbox.level = conn, hello.Level
 		conn.Defer(s.held.Count(conn))
 		conn.Defer(func() {
@@ -82,7 +82,7 @@ func (s *goClients) serve(socket net.Conn, first []byte, admitted, ended func())
 type goClient struct {
 	*goClients
 	conn     *link.Conn
-	access   auth.Access
+	rights   *auth.Rights
 	level    shard.Level // The newest that it supports.
 	sent     wire.Sent   // The last that the client gave.
 	reminder wire.Reminder
@@ -132,7 +132,7 @@ func (c *goClient) take(req *wire.Request, arrival shard.Instant) {
 		c.answers.add(&c.outbox, told)
 	}
 	out := wire.Response{Call: req.Call, Verb: req.Verb}
-	bad := c.access.Denial(req)
+	bad := c.rights.Admit(req)
 	if bad == nil {
 		bad = cmp.Or(req.CheckAt(c.level), req.Check(c.router.Layout().Shards()))
 	}
@@ -241,7 +241,7 @@ func (p *passed) Receive(r *route.Result) {
 		p.by[0].Node = r.Node
 		out.Forwarded, out.Config = true, shard.Config{Members: p.by[:]}
 	}
-	out.Call, out.Verb = p.call, p.verb
+	out.Call, out.Verb, out.Entries = p.call, p.verb, c.rights.Within.Narrow(out.Entries)
 	c.answers.add(&c.outbox, &out)
 	p.client = nil
 	sparePassed.Put(p)

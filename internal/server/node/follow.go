@@ -116,9 +116,6 @@ func readChain(log replica.Log, id shard.ID, after, last shard.Position) ([]shar
 	return entries, err == nil && len(entries) > 0
 }
 
-// someOutcome stands for that of a client's write, and tells nothing of it.
-var someOutcome = shard.Outcome{}.Pack()
-
 // underTag keeps only the changes of keys with this tag, or all for the empty tag. One
 // entry may hold the writes of unrelated clients, whose keys a tag's reader must not learn.
 // So the entries that it makes keep their positions, and not their hashes. Nor do they keep
@@ -140,11 +137,7 @@ func underTag(entries []shard.Entry, tag []byte) []shard.Entry {
 			}
 		}
 		if len(effects) > 0 {
-			part := shard.Draft{Epoch: e.Epoch, Date: e.Date(), Effects: effects}
-			if !e.IsExpiry() {
-				part.Outcome = someOutcome
-			}
-			kept = append(kept, part.After(shard.Point{Position: e.Position - 1}))
+			kept = append(kept, e.Part(effects))
 		}
 	}
 	return kept

@@ -27,7 +27,7 @@ func TestACheckOfHomesHoldsUpNoRead(t *testing.T) {
 	here, there := net.Pipe()
 	defer there.Close()
 	n.documents = admit.NewLine()
-	c := &client{ctx: t.Context(), node: n, conn: link.NewConn(here), access: auth.ReadWrite, turn: admit.NewLine().Turn()}
+	c := &client{ctx: t.Context(), node: n, conn: link.NewConn(here), rights: auth.ReadWrite.Rights(), turn: admit.NewLine().Turn()}
 	frame := (&wire.Request{Call: 1, Verb: wire.Revise, Version: layout.Version}).Append(nil)
 	read := &wire.Request{Call: 2, Verb: wire.Get, Keys: [][]byte{[]byte("k")}, MaxAge: shard.MaxAge}
 	go func() {

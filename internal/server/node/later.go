@@ -138,6 +138,7 @@ func (c *client) attend(woken []*sleeper) {
 		case until != nil:
 			z.room.put(z, until)
 		case len(out.Entries) > 0: // The client had room for these changes.
+			out.Entries = c.rights.Within.Narrow(out.Entries)
 			c.answerLater(out)
 			c.close(z)
 		case out.Code == wire.OK && z.req.Verb == wire.List:

@@ -63,7 +63,7 @@ func (r *reads) turnMessages(w *wait, last shard.Position) ([]shard.Entry, *wire
 			}
 		}
 		if len(wanted) > 0 {
-			kept = append(kept, shard.Draft{Epoch: e.Epoch, Time: e.Receipt().Time, Effects: wanted}.After(shard.Point{Position: e.Position - 1}))
+			kept = append(kept, e.Part(wanted))
 		}
 	}
 	return kept, refusal

@@ -23,7 +23,7 @@ func TestFramesOfWritesThatAreAtHandShareABatch(t *testing.T) {
 	defer near.Close()
 	n := new(node)
 	n.reads.copyViews, n.forwarder.configs = make([]copyView, 1), make([]atomic.Pointer[shard.Config], 1)
-	c := &client{node: n, conn: link.NewConn(near), access: auth.ReadWrite, workspace: new(workspace)}
+	c := &client{node: n, conn: link.NewConn(near), rights: auth.ReadWrite.Rights(), workspace: new(workspace)}
 	request := onePut().Append(nil)
 	var frames []byte
 	for range maxBatch + 1 {

@@ -16,8 +16,10 @@ const maxStrangerBytes = 16 << 10
 
 // login is what a connection may do.
 type login struct {
-	authorize func(token string) auth.Access // See Options.
+	authorize func(token string) *auth.Rights // See Options.
 	access    auth.Access
+	rights    *auth.Rights       // Those of its last good token, or else plain ones.
+	within    *shard.Confinement // That of the rights, which every read looks at.
 	token     string
 	reviewed  shard.Instant
 	patience  *time.Timer // Closes the connection, while it has no good token.
@@ -54,7 +56,7 @@ func (l *login) present() auth.Access {
 	if l.token == "" {
 		return l.access
 	}
-	if access := l.authorize(l.token); access != auth.None || !l.inGrace() {
+	if access := l.authorize(l.token).Access; access != auth.None || !l.inGrace() {
 		return access
 	}
 	return l.access
@@ -79,6 +81,8 @@ func (c *conn) logOut() {
 		l.patience = time.AfterFunc(loginTime, func() { _ = c.stream.socket.Close() })
 		c.server.strangers.Enter(c.server.ctx, c.stream.socket)
 	}
+	l.within = nil
+	l.rights = l.access.Rights()
 }
 
 // logIn reports whether the token is good. An open server takes any, so that a
@@ -88,12 +92,17 @@ func (c *conn) logIn(token string) bool {
 	if l.authorize == nil {
 		return true
 	}
-	access := l.authorize(token)
-	if access != auth.None {
-		l.access, l.token, l.reviewed, l.lapse = access, token, clock.Now(), fence{}
-		c.stopWaiting()
+	rights := l.authorize(token)
+	if rights.Access == auth.None {
+		return false
 	}
-	return access != auth.None
+	l.within = rights.Within
+	if l.within != nil {
+		c.database = l.within.Database
+	}
+	l.access, l.rights, l.token, l.reviewed, l.lapse = rights.Access, rights, token, clock.Now(), fence{}
+	c.stopWaiting()
+	return true
 }
 
 // tokenHolds reports that the connection has no token, or one that was lately found good.

@@ -23,12 +23,12 @@ func TestATokenStopsInTheMiddleOfItsPipeline(t *testing.T) {
 			time.Sleep(graceTime)
 			return nil
 		}
-		_, addr := f.serve(t, Options{Authorize: func(string) auth.Access {
+		_, addr := f.serve(t, Options{Authorize: withoutTerms(func(string) auth.Access {
 			if withdrawn.Load() {
 				return left
 			}
 			return auth.ReadWrite
-		}})
+		})})
 		c := dial(t, addr)
 		c.play("AUTH token => +OK")
 		c.playAtOnce("SET a 1 => +OK\n" + script)
@@ -62,16 +62,21 @@ func TestARefusalOfAGatewaysOwnTokenIsAnOutage(t *testing.T) {
 func TestARefusedExecEndsItsTransaction(t *testing.T) {
 	for _, end := range []string{"EXEC", "DISCARD"} {
 		var revoked atomic.Bool
-		_, addr := newFake().serve(t, Options{Authorize: func(token string) auth.Access {
+		_, addr := newFake().serve(t, Options{Authorize: withoutTerms(func(token string) auth.Access {
 			if token == "old" && revoked.Load() {
 				return auth.None
 			}
 			return auth.ReadWrite
-		}})
+		})})
 		c := dial(t, addr)
 		c.play("AUTH old => +OK\nMULTI => +OK\nSET a 1 => +QUEUED")
 		revoked.Store(true)
 		time.Sleep(2 * reviewInterval)
 		c.play(end + " => -NOAUTH ...\nAUTH new => +OK\nGET a => $-1")
 	}
+}
+
+// withoutTerms returns an Options.Authorize for tokens that have only an access.
+func withoutTerms(accessOf func(token string) auth.Access) func(string) *auth.Rights {
+	return func(token string) *auth.Rights { return accessOf(token).Rights() }
 }

@@ -129,7 +129,10 @@ func (s *step) runsCommand() bool {
 func (c *conn) csCall(a args) {
 	call, options, bad := c.splitCall(a.clone())
 	if bad == nil {
-		call.Keys, bad = c.stored(call.Keys)
+		call, bad = c.storeCall(call)
+	}
+	if bad == nil {
+		bad = c.mayUse(call.Keys) // The options may test the key of a script that declares none.
 	}
 	switch {
 	case bad != nil:

@@ -2,10 +2,10 @@ package resp
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
-	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -20,8 +20,6 @@ func (c *conn) csChanges(a args) {
 	case bad != nil:
 	case !is(a[3], "after"):
 		bad = invalid("syntax error: AFTER must follow the shard or tag")
-	case is(a[1], "shard") && c.login.access < auth.Admin:
-		bad = wire.ErrWholeShard
 	case is(a[1], "shard") && isNumber && n >= 0 && n < int64(shards):
 		req.Shard = shard.ID(n)
 	case is(a[1], "db") && isNumber && n > 0 && n < shard.Databases:
@@ -35,17 +33,17 @@ func (c *conn) csChanges(a args) {
 	default:
 		bad = invalid("name a TAG, a SHARD from 0 to %d, or a DB from 1 to %d", shards-1, shard.Databases-1)
 	}
-	if bad != nil {
+	if bad = cmp.Or(bad, c.login.rights.Denial(&req)); bad != nil {
 		c.fail(bad)
 		return
 	}
-	tag := bytes.Clone(req.Tag)
+	tag, within := bytes.Clone(req.Tag), c.login.within
 	if req.Tag = tag; c.login.writing && !options.local {
 		c.awaitOwnWrites(req.Shard, options.after)
 	}
 	c.request = req
 	c.excusePoll()
-	c.startRead(options, func(o *output, r *result) { replyChanges(o, r, tag) })
+	c.startRead(options, func(o *output, r *result) { replyChanges(o, r, tag, within) })
 	c.settle() // It may wait a second, so several must not add up before any is answered.
 	c.flush()
 }
@@ -115,9 +113,9 @@ func (o *output) members(change *command.Change) {
 	}
 }
 
-func replyChanges(o *output, r *result, tag []byte) {
+func replyChanges(o *output, r *result, tag []byte, within *shard.Confinement) {
 	changes, count := o.inner(), 0
-	for _, entry := range r.entries {
+	for _, entry := range within.Narrow(r.entries) {
 		for effect := range command.Changes(entry) {
 			if !effect.Under(tag) {
 				continue

@@ -121,7 +121,7 @@ func fitChannels(a args) bool {
 // takeAnother takes the next command in hand, if it is a good one with this name. So a pipeline of them shares one round of proofs.
 func (c *conn) takeAnother(name string, next *parser) bool {
 	used, status := next.next(c.stream.unread())
-	if status != parsed || len(next.args) < 2 || !is(next.args[0], name) || !fitChannels(next.args) {
+	if status != parsed || len(next.args) < 2 || !is(next.args[0], name) || !fitChannels(next.args) || !c.ownsChannels(next.args[1:]) {
 		return false
 	}
 	c.stream.start += used

@@ -199,12 +199,12 @@ func TestResumeBindsOneConnection(t *testing.T) {
 
 func TestTokens(t *testing.T) {
 	var withdrawn atomic.Bool
-	_, addr := newFake().serve(t, Options{Authorize: func(token string) auth.Access {
+	_, addr := newFake().serve(t, Options{Authorize: withoutTerms(func(token string) auth.Access {
 		if withdrawn.Load() {
 			return auth.None
 		}
 		return map[string]auth.Access{"reader": auth.ReadOnly, "writer": auth.ReadWrite}[token]
-	}})
+	})})
 	c := dial(t, addr)
 	c.play(`
 		GET k                     => -NOAUTH ...

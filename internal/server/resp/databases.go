@@ -38,6 +38,8 @@ func (c *conn) selectDatabase(a args) {
 	switch {
 	case bad != nil:
 		c.reject("select", bad)
+	case c.login.within != nil && database != c.database:
+		c.reject("select", wire.ErrOutside(c.login.within))
 	case c.queuing && database != c.database:
 		c.reject("select", invalid("a transaction stays in one database; send SELECT before MULTI"))
 	case c.queuing:
@@ -57,8 +59,13 @@ func (c *conn) lacksDatabase() *wire.Refusal {
 	return nil
 }
 
-// stored returns the stored keys of some names.
+// stored returns the stored keys of some names, if the token may use them.
 func (c *conn) stored(names args) (args, *wire.Refusal) {
+	keys, bad := c.storedAnywhere(names)
+	return keys, cmp.Or(bad, c.mayUse(keys))
+}
+
+func (c *conn) storedAnywhere(names args) (args, *wire.Refusal) {
 	keys, ok := c.database.StoreAll(names)
 	if !ok {
 		return nil, wire.ErrOtherDatabase
@@ -73,12 +80,18 @@ func (c *conn) storeOps(ops []shard.Op) *wire.Refusal {
 		if ops[i], ok = c.database.StoreOp(op); !ok {
 			return wire.ErrNotStored(op)
 		}
+		if bad := c.mayApply(&ops[i]); bad != nil {
+			return bad
+		}
 	}
 	return c.lacksDatabase()
 }
 
-// needDatabase refuses a command on all keys in database 0.
+// needDatabase refuses a command on all keys in database 0, or to a token that has only some of them.
 func (c *conn) needDatabase(a args) *wire.Refusal {
+	if within := c.login.within; !within.HasDatabase(c.database) {
+		return wire.ErrOutside(within)
+	}
 	if c.database == 0 {
 		c.server.refused.count(keyword(a[0]))
 		return command.ErrOnlyNumbered

@@ -26,7 +26,7 @@ func TestFcallStandsForACommandOfCascadesOwn(t *testing.T) {
 }
 
 func TestFcallNeedsTheAccessOfItsCommand(t *testing.T) {
-	_, addr := newFake().serve(t, Options{Authorize: func(string) auth.Access { return auth.ReadOnly }})
+	_, addr := newFake().serve(t, Options{Authorize: func(string) *auth.Rights { return auth.ReadOnly.Rights() }})
 	dial(t, addr).play(`FCALL CS.GET 1 a a => -NOAUTH ...
 		FCALL nothing 1 a a => -NOAUTH ...
 		AUTH reader => +OK

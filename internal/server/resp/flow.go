@@ -87,6 +87,15 @@ type ticket struct {
 	round shard.Instant // That of the sharedRead by which it was read, or zero if none can use its answer.
 }
 
+// answer writes the reply of a command whose jobs have run.
+func (p *ticket) answer(o *output) {
+	if p.reply != nil {
+		p.reply(o)
+	} else {
+		p.jobs[0].step.answer(o, &p.jobs[0].result)
+	}
+}
+
 // task is a job with its command.
 type task struct {
 	*job
@@ -134,6 +143,9 @@ func (c *conn) deferReplies(from int) {
 
 // push adds the present command to the flow, and returns once there is room for another.
 func (c *conn) push(p *ticket) {
+	if !c.spendQuota(p) {
+		return
+	}
 	f := &c.flow
 	if f.tracks == nil {
 		f.tracks, f.news = map[shard.ID]*track{}, make(chan struct{}, 1)
@@ -376,11 +388,7 @@ func (c *conn) answerFlow() {
 			return
 		}
 		p := c.pop()
-		if p.reply != nil {
-			p.reply(&c.out)
-		} else {
-			p.jobs[0].step.answer(&c.out, &p.jobs[0].result)
-		}
+		p.answer(&c.out)
 		for _, j := range p.jobs { // No budget counts its rows from here on, and the client may be slow.
 			j.result = result{}
 		}

@@ -152,7 +152,7 @@ func (t *turn) addKeys(c *conn, r *heldRead, keys [][]byte) bool {
 		id := shard.Of(key, t.server.opts.Shards)
 		t.keys = append(t.keys, shard.Key{Shard: id, Key: key})
 		oneShard := r.query != nil || r.after != 0
-		if !ok || len(name) > shard.MaxKeyBytes || oneShard && id != t.keys[r.first].Shard || c.flow.busy() && !c.mayPassFlow(r, id) {
+		if !ok || !c.login.within.HasKey(key) || len(name) > shard.MaxKeyBytes || oneShard && id != t.keys[r.first].Shard || c.flow.busy() && !c.mayPassFlow(r, id) {
 			return false
 		}
 	}

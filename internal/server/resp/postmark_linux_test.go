@@ -168,7 +168,7 @@ const endOfTLS = "\r\n"
 
 // newPolled is a client of a server that takes it to have TLS, and a way to accept it.
 func newPolled(t *testing.T) (u unserved, accept func() *conn) {
-	u = newUnserved(t, Options{Authorize: func(string) auth.Access { return auth.ReadWrite }})
+	u = newUnserved(t, Options{Authorize: func(string) *auth.Rights { return auth.ReadWrite.Rights() }})
 	u.socket = link.Adopt(u.socket)
 	t.Cleanup(func() { _ = u.socket.Close() })
 	return u, func() *conn {
@@ -250,7 +250,7 @@ func TestAHalfCloseOverTLSOnAnIdleConnectionLeavesNoDoubt(t *testing.T) {
 func TestAHalfCloseOverTLSThatIsSeenLateStillWrites(t *testing.T) {
 	t.Parallel()
 	for _, gateway := range []bool{false, true} {
-		u := newUnserved(t, Options{Gateway: gateway, Authorize: func(string) auth.Access { return auth.ReadWrite }})
+		u := newUnserved(t, Options{Gateway: gateway, Authorize: func(string) *auth.Rights { return auth.ReadWrite.Rights() }})
 		u.send("AUTH token\r\nSET a 1\r\nSET b 1\r\n")
 		u.hangUp(t)
 		time.Sleep(2 * quietTime)
@@ -263,7 +263,7 @@ func TestAHalfCloseOverTLSThatIsSeenLateStillWrites(t *testing.T) {
 func TestTheEndOfALongScriptOverTLSIsToldFromATimeout(t *testing.T) {
 	t.Parallel()
 	for rest, unclear := range map[string]bool{strings.Repeat("SET b 1\r\n", 100): false, endOfTLS: true} {
-		u := newUnserved(t, Options{Authorize: func(string) auth.Access { return auth.ReadWrite }})
+		u := newUnserved(t, Options{Authorize: func(string) *auth.Rights { return auth.ReadWrite.Rights() }})
 		c := u.accept()
 		p := &c.presence
 		p.pauses = new(pauses) // The test's own machine may stall.

@@ -184,12 +184,12 @@ func TestATokenThatIsWithdrawnDuringATurnReadsNothing(t *testing.T) {
 	var withdrawn atomic.Bool
 	s, _ := f.serve(t, Options{
 		ReadOnly: true,
-		Authorize: func(string) auth.Access {
+		Authorize: withoutTerms(func(string) auth.Access {
 			if withdrawn.Load() {
 				return auth.None
 			}
 			return auth.ReadWrite
-		},
+		}),
 		AwaitSighting: func(context.Context, shard.Instant) bool {
 			withdrawn.Store(true)
 			time.Sleep(reviewInterval)

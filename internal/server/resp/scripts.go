@@ -67,7 +67,7 @@ func (f scriptForm) plan(c *conn, a args) (step, *wire.Refusal) {
 	}
 	call, bad := row.Split(a[1:])
 	if bad == nil {
-		call.Keys, bad = c.stored(call.Keys)
+		call, bad = c.storeCall(call)
 	}
 	if bad != nil {
 		return step{}, bad

@@ -105,7 +105,7 @@ func TestAReadOnlyTokenRunsScriptsAsReads(t *testing.T) {
 	f := newFake()
 	f.intercept = func(*wire.Request) *wire.Refusal { return invalid("a write was sent") }
 	_, addr := f.serve(t, Options{
-		Level: func() shard.Level { return shard.Level5 }, Authorize: func(string) auth.Access { return auth.ReadOnly },
+		Level: func() shard.Level { return shard.Level5 }, Authorize: func(string) *auth.Rights { return auth.ReadOnly.Rights() },
 	})
 	dial(t, addr).play(`
 		EVAL "return 1" 0                              => -NOAUTH ...

@@ -31,9 +31,9 @@ type secureListener struct {
 
 // Authorizer returns the Options.Authorize of a server with these credentials. It is the only check of a
 // Redis client's rights, since what is forwarded for it goes out under the server's own certificate.
-func Authorizer(credentials *auth.Credentials) func(token string) auth.Access {
+func Authorizer(credentials *auth.Credentials) func(token string) *auth.Rights {
 	if credentials == nil {
 		return nil
 	}
-	return credentials.Check
+	return credentials.RightsOf
 }

@@ -179,7 +179,7 @@ func TestBelowItsLevelADatabaseIsSelectedAndReachesNoKey(t *testing.T) {
 
 func TestATokensRightsHoldInADatabase(t *testing.T) {
 	rights := map[string]auth.Access{"reader": auth.ReadOnly, "writer": auth.ReadWrite}
-	_, addr := newFake().serve(t, Options{Level: func() shard.Level { return shard.Level5 }, Authorize: func(token string) auth.Access { return rights[token] }})
+	_, addr := newFake().serve(t, Options{Level: func() shard.Level { return shard.Level5 }, Authorize: withoutTerms(func(token string) auth.Access { return rights[token] })})
 	dial(t, addr).play(`
 		SELECT 1                                => -NOAUTH ...
 		AUTH writer                             => +OK

@@ -137,7 +137,7 @@ func (s *subscriber) send() {
 		o.Buf = o.Buf[:0]
 	}
 	for messages := s.Borrow(flushBytes); len(messages) > 0; messages = s.Borrow(flushBytes) {
-		if authorize := s.server.opts.Authorize; authorize != nil && authorize(s.token) == auth.None {
+		if authorize := s.server.opts.Authorize; authorize != nil && authorize(s.token).Access == auth.None {
 			s.End(&route.Error{Refusal: *errBadToken})
 			return
 		}

@@ -70,3 +70,15 @@ func Prefix(pattern []byte) (prefix []byte) {
 	}
 	return prefix
 }
+
+// Escape returns the pattern that matches only a text.
+func Escape(text []byte) (pattern []byte) {
+	for _, b := range text {
+		switch b {
+		case '*', '?', '[', '\\':
+			pattern = append(pattern, '\\')
+		}
+		pattern = append(pattern, b)
+	}
+	return pattern
+}
