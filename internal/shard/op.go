@@ -134,6 +134,9 @@ type Write struct {
 	// Urgent says that its caller's next writes wait for this one's answer, so a busy primary
 	// does not hold it back for company.
 	Urgent bool
+	// Modest says that its token writes far less than another at the same server, so it is shed last. It is sent beside
+	// each attempt that goes to a forwarder, from Level5 on.
+	Modest bool
 	// StartBy, if not zero, is the request's deadline on the primary's clock, with the time that that has lost (W4). It is not sent.
 	StartBy Instant
 	// Postmark is sent beside each attempt.

@@ -11,6 +11,7 @@ import (
 // prefix is a zero, a tag that is no verb, and its fields. Another prefix
 // asks a node to forward this attempt.
 const (
+	modestTag   = 0x7a
 	postmarkTag = 0x7b
 	lateTag     = 0x7c
 	forwardTag  = 0x7d
@@ -47,6 +48,9 @@ func AppendForward(frame []byte, reading shard.Instant) []byte {
 
 // AppendLate makes the next request in a frame Late. It follows the Forward.
 func AppendLate(frame []byte) []byte { return append(frame, 0, lateTag) }
+
+// AppendModest makes the next write in a frame Modest. It follows the Late.
+func AppendModest(frame []byte) []byte { return append(frame, 0, modestTag) }
 
 // AppendPostmark gives the next write in a frame its Postmark. It follows all other prefixes.
 func AppendPostmark(frame []byte, mark shard.Postmark) []byte {
@@ -87,6 +91,9 @@ func (c *codec) times(r *Request) {
 		if r.Late {
 			c.buf = AppendLate(c.buf)
 		}
+		if r.Write.Modest {
+			c.buf = AppendModest(c.buf)
+		}
 		if r.Write.Postmark != (shard.Postmark{}) {
 			c.buf = AppendPostmark(c.buf, r.Write.Postmark)
 		}
@@ -103,6 +110,7 @@ func (c *codec) times(r *Request) {
 		number(c, &r.Forward)
 	}
 	r.Late = c.prefix(lateTag)
+	r.Write.Modest = c.prefix(modestTag)
 	if c.prefix(postmarkTag) {
 		c.postmark(&r.Write.Postmark)
 	}

@@ -202,7 +202,7 @@ func (c *Credentials) adoptTokens(e *edition, hashes string) error {
 	return nil
 }
 
-// Watch rereads the folder every second until ctx ends. While a file cannot be used,
+// Watch rereads the folder every second until ctx ends, and weighs the tokens' writes. While a file cannot be used,
 // as in the middle of a copy, its last good content stays in force.
 func (c *Credentials) Watch(ctx context.Context, log *slog.Logger) {
 	if c == nil {
@@ -218,6 +218,7 @@ func (c *Credentials) Watch(ctx context.Context, log *slog.Logger) {
 			return
 		case <-ticker.C:
 		}
+		weigh(seen.tokens)
 		err := c.reload()
 		if now := c.current.Load(); now != seen {
 			seen, said = now, ""

@@ -25,6 +25,7 @@ func (r *Rights) Admit(req *wire.Request) *wire.Refusal {
 	if req.Verb != wire.Change {
 		return nil
 	}
+	req.Write.Modest = r.IsModest() || req.Write.Modest && r.Name == gatewayToken // Only a gateway speaks for other tokens.
 	_, excess := r.Spend(len(req.Write.Ops), 0)
 	return excess
 }

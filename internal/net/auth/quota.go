@@ -13,6 +13,8 @@ import (
 type quota struct {
 	limiter      *rate.Limiter // Nil if there is no limit. It saves up a second of writes.
 	writes, shed atomic.Uint64
+	modest       atomic.Bool // It has lately written far less than another token.
+	weighed      uint64      // The writes when weigh last looked.
 }
 
 func newQuota(perSecond int) *quota {
@@ -22,6 +24,25 @@ func newQuota(perSecond int) *quota {
 	}
 	return q
 }
+
+// A token is modest if another has written greedyFactor times as much since the last look, and at least leastGreed.
+const greedyFactor, leastGreed = 4, 100
+
+// weigh finds the tokens whose writes are to be shed last. It has no effect unless a primary is overloaded.
+func weigh(tokens map[tokenHash]*Rights) {
+	recent, most := make(map[*quota]uint64, len(tokens)), uint64(0)
+	for _, r := range tokens {
+		q, writes := r.quota, r.quota.writes.Load()
+		recent[q], q.weighed = writes-q.weighed, writes
+		most = max(most, recent[q])
+	}
+	for q, writes := range recent {
+		q.modest.Store(most >= leastGreed && greedyFactor*writes <= most)
+	}
+}
+
+// IsModest says what shard.Write.Modest is for the token's writes.
+func (r *Rights) IsModest() bool { return r.quota != nil && r.quota.modest.Load() }
 
 // Spend takes some writes from the token's quota. It returns how long they must wait for that, or a refusal if
 // that would be longer than patience.

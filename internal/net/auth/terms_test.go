@@ -77,3 +77,22 @@ func TestAQuotaHoldsATokenToItsRate(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyASmallWriterBesideAGreedyOneIsModest(t *testing.T) {
+	tokens := rightsOf([]Grant{{"a", ReadWrite, Terms{}, hashOf("a")}, {"b", ReadWrite, Terms{}, hashOf("b")}}, nil)
+	a, b := tokens[hashOf("a")], tokens[hashOf("b")]
+	for _, second := range []struct {
+		a, b   int
+		modest [2]bool
+	}{{1000, 100, [2]bool{false, true}}, {1000, 900, [2]bool{}}, {0, 200, [2]bool{true, false}}, {0, 20, [2]bool{}}} {
+		_, _ = a.Spend(second.a, 0)
+		_, _ = b.Spend(second.b, 0)
+		weigh(tokens)
+		for i, rights := range []*Rights{a, b} {
+			req := wire.Request{Verb: wire.Change, Write: shard.Write{Modest: true}} // A client's own word does not count.
+			if rights.Admit(&req) != nil || req.Write.Modest != second.modest[i] {
+				t.Errorf("after %+v, %s is modest: %v", second, rights.Name, req.Write.Modest)
+			}
+		}
+	}
+}

@@ -43,7 +43,7 @@ func (r *Router) spendCredits(p *peer, now shard.Instant) {
 			return false
 		}
 		c.ticket = n.writes.Add(credit.Write{
-			ID: id, Deadline: c.deadline, Late: c.isLate(now), Repeat: c.repeat,
+			ID: id, Deadline: c.deadline, Late: c.isLate(now), Repeat: c.repeat, Modest: c.modest,
 			OfShard: int(c.gate.open.Load()), ChangedAt: r.gates[c.shard].changedAt,
 		}, now)
 		return !c.ticket.Issued()

@@ -403,3 +403,22 @@ func TestOnlyAShortBacklogLeavesWithALinksFirstNewWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestAGreedyCallerIsShedBeforeAModestOne(t *testing.T) {
+	const modestLoad, greedyLoad, seconds = capacity / 10, 5 * capacity, 25
+	m := newModel(6)
+	m.isModest = func() bool { return m.random.IntN(modestLoad+greedyLoad) < modestLoad }
+	prompt := 0
+	m.ended = func(w *modelWrite, inTime bool) {
+		if inTime && w.modest {
+			prompt++
+		}
+	}
+	from, to := m.run(modestLoad+greedyLoad, seconds)
+	m.run(0, 2)
+	all := m.sum(from, to)
+	t.Logf("%d of about %d modest writes were in time; all: %+v", prompt, seconds*modestLoad, all)
+	if prompt < seconds*modestLoad*95/100 || all.confirmed < seconds*capacity*3/4 {
+		t.Error("too few modest writes were in time, or too few others took the rest")
+	}
+}

@@ -23,6 +23,7 @@ type modelWrite struct {
 	id     wire.CallID
 	link   *modelLink
 	shard  int
+	modest bool
 	came   shard.Instant
 	ticket Ticket
 	commit time.Duration
@@ -62,6 +63,7 @@ type model struct {
 	links     []*modelLink
 	lastID    wire.CallID
 	owed      float64
+	isModest  func() bool
 	arriving  map[shard.Instant][]*modelWrite
 	answering map[shard.Instant][]*modelWrite
 	sockets   []*modelWrite
@@ -135,12 +137,13 @@ func (m *model) offer(l *modelLink, age time.Duration) {
 	if m.shardOf != nil {
 		w.shard = m.shardOf()
 	}
+	w.modest = m.isModest != nil && m.isModest()
 	m.tallyOf(w).offered++
 	l.waiting[w.id] = w
 	l.open[w.shard]++
 	if m.unbounded {
 		l.Send(w.id, l.spend(false, m.now))
-	} else if ticket := l.Add(Write{ID: w.id, Deadline: w.came.Add(timeout), Late: age > inTime, Repeat: m.repeats, OfShard: l.open[w.shard], ChangedAt: m.changedAt}, m.now); ticket.Issued() {
+	} else if ticket := l.Add(Write{ID: w.id, Deadline: w.came.Add(timeout), Late: age > inTime, Repeat: m.repeats, Modest: w.modest, OfShard: l.open[w.shard], ChangedAt: m.changedAt}, m.now); ticket.Issued() {
 		l.Send(w.id, ticket)
 	}
 }

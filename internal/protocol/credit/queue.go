@@ -27,6 +27,8 @@ type Write struct {
 	Late bool
 	// Repeat says that an earlier attempt may have committed, so a refusal would only make it come again.
 	Repeat bool
+	// Modest says that its caller writes far less than another, whose writes should be shed first.
+	Modest bool
 	// OfShard counts the sender's open writes to the same shard.
 	OfShard int
 	// ChangedAt is when the sender heard of the last change of the shard's sync set, or zero.
@@ -56,7 +58,7 @@ const (
 type Queue struct {
 	Window
 
-	quiet, busy []waiter // The writes that are not late, by their shard's kind, in order of arrival. Quiet ones go first.
+	quiet, busy []waiter // The writes that are not late, by their shard's kind, in order of arrival. Quiet ones go first, and Modest ones count as such.
 	late        byDeadline
 	passed      int // Writes that have left since the last late one.
 
@@ -86,7 +88,7 @@ func (q *Queue) Add(w Write, now shard.Instant) Ticket {
 	kind := ofBusyShard
 	if w.Late {
 		kind = late
-	} else if float64(w.OfShard*quietShare) < q.usualOfShard {
+	} else if w.Modest || float64(w.OfShard*quietShare) < q.usualOfShard {
 		kind = ofQuietShard
 	}
 	if q.Len() == 0 && q.hasRoom(kind, now) {

@@ -60,7 +60,7 @@ func (c *conn) laneIn(room *lane, id shard.ID) *lane {
 		*l = lane{backend: c.server.backend, ctx: c.server.ctx, view: &c.view, held: &c.held, login: &c.login, client: &c.presence, shard: id}
 	}
 	l.jobs, l.urgent, l.beside, l.exhaustedAt, l.blocker = nil, false, false, 0, c.troubles.blocker
-	l.review = nil
+	l.review, l.modest = nil, c.login.rights.IsModest()
 	if c.troubles.fence.end > l.fence.end {
 		l.fence = c.troubles.fence
 	}
