@@ -64,6 +64,9 @@ type Traffic struct {
 	Period  time.Duration `json:"window_ns"`
 	CPU     time.Duration `json:"cpu_ns"`
 	Refused uint64        `json:"refused,omitempty"` // Reads.
+	// Failed and Shed count the attempts to write that ended with UNAVAILABLE or UNKNOWN, and with OVERLOADED.
+	Failed uint64 `json:"failed,omitempty"`
+	Shed   uint64 `json:"shed,omitempty"`
 	// Reads and Writes run parallel to Shards.
 	Shards       []shard.ID `json:"shards,omitempty"`
 	Reads        []uint64   `json:"reads,omitempty"`

@@ -13,6 +13,7 @@ const (
 	never sign = iota
 	always
 	unlessZero
+	unlessEmpty // Its reply is null, or has no elements.
 )
 
 func signOf(op *shard.Op) sign {
@@ -28,11 +29,16 @@ func signOf(op *shard.Op) sign {
 		return never
 	case c.Has(command.CountsChanges):
 		return unlessZero
+	case c.Has(command.Pops):
+		return unlessEmpty
 	}
 	return always
 }
 
 func (s sign) shows(result int64, reply []byte) bool {
+	if s == unlessEmpty {
+		return len(reply) > 0 && reply[0] != '-' && !command.IsNull(reply) && string(reply[1:]) != "0\r\n"
+	}
 	return (s == always || s == unlessZero && result != 0) && (len(reply) == 0 || reply[0] != '-')
 }
 

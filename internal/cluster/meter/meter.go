@@ -29,7 +29,8 @@ type Meter struct {
 	ReadLatency, WriteLatency Latencies
 	CommandLatency            Latencies // See Answered.
 
-	shards       []load // By shard.
+	shards       []load        // By shard.
+	failed, shed atomic.Uint64 // See WriteFailed.
 	hot          hotKeys
 	watchedUntil atomic.Int64 // A shard.Instant.
 	slowUntil    atomic.Int64 // Likewise.
@@ -118,6 +119,20 @@ func (m *Meter) Wrote(id shard.ID, keys uint64, took time.Duration) {
 	m.shards[id].writes.Add(keys)
 }
 
+// WriteFailed notes how an attempt to write has ended. It counts only the errors of the cluster, and not those of a caller.
+func (m *Meter) WriteFailed(code wire.Code) {
+	switch code {
+	case wire.Overloaded:
+		m.shed.Add(1)
+	case wire.Unavailable, wire.Unknown:
+		m.failed.Add(1)
+	default:
+	}
+}
+
+// WriteFailures returns those counts.
+func (m *Meter) WriteFailures() (failed, shed uint64) { return m.failed.Load(), m.shed.Load() }
+
 // Writes returns the keys written so far.
 func (m *Meter) Writes() (keys uint64) {
 	for id := range m.shards {
@@ -141,6 +156,7 @@ type Usage struct {
 type totals struct {
 	Usage
 	at                        shard.Instant
+	failed, shed              uint64
 	reads, writes             []uint64
 	readLatency, writeLatency Histogram
 }
@@ -168,6 +184,7 @@ func (m *Meter) totals(now shard.Instant, usage Usage) totals {
 		Usage: usage, at: now, reads: make([]uint64, len(m.shards)), writes: make([]uint64, len(m.shards)),
 		readLatency: m.ReadLatency.Histogram(), writeLatency: m.WriteLatency.Histogram(),
 	}
+	t.failed, t.shed = m.WriteFailures()
 	for id := range m.shards {
 		t.reads[id], t.writes[id] = m.shards[id].reads.Load(), m.shards[id].writes.Load()
 	}
@@ -176,7 +193,7 @@ func (m *Meter) totals(now shard.Instant, usage Usage) totals {
 
 func (t totals) since(from totals) wire.Traffic {
 	traffic := wire.Traffic{
-		Period: t.at.Sub(from.at), CPU: t.CPU - from.CPU, Refused: t.Refused - from.Refused,
+		Period: t.at.Sub(from.at), CPU: t.CPU - from.CPU, Refused: t.Refused - from.Refused, Failed: t.failed - from.failed, Shed: t.shed - from.shed,
 		ReadLatency: t.readLatency.Since(from.readLatency), WriteLatency: t.writeLatency.Since(from.writeLatency),
 	}
 	for id := range t.reads {

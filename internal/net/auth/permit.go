@@ -14,13 +14,13 @@ import (
 // Admit returns why a client may not make a request now, or nil. It binds the request's scripts to the token's confinement, and
 // takes its writes from the quota. A feed's answer must also pass through Within.Narrow.
 func (r *Rights) Admit(req *wire.Request) *wire.Refusal {
-	if denial := r.Denial(req); denial != nil {
-		return denial
+	denial := r.Denial(req)
+	if denial == nil && r.Within != nil {
+		denial = r.confine(req)
 	}
-	if r.Within != nil {
-		if denial := r.confine(req); denial != nil {
-			return denial
-		}
+	if denial != nil {
+		r.CountDenial()
+		return denial
 	}
 	if req.Verb != wire.Change {
 		return nil

@@ -11,10 +11,12 @@ import (
 
 // quota counts and limits one token's writes at one server. Each key that a command writes counts as a write.
 type quota struct {
-	limiter      *rate.Limiter // Nil if there is no limit. It saves up a second of writes.
-	writes, shed atomic.Uint64
-	modest       atomic.Bool // It has lately written far less than another token.
-	weighed      uint64      // The writes when weigh last looked.
+	limiter          *rate.Limiter // Nil if there is no limit. It saves up a second of writes.
+	writes, shed     atomic.Uint64
+	requests, denied atomic.Uint64
+	label            atomic.Pointer[string] // Its name in the metrics.
+	modest           atomic.Bool            // It has lately written far less than another token.
+	weighed          uint64                 // The writes when weigh last looked.
 }
 
 func newQuota(perSecond int) *quota {

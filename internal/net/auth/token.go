@@ -72,13 +72,14 @@ type Grant struct {
 func rightsOf(grants []Grant, earlier map[tokenHash]*Rights) map[tokenHash]*Rights {
 	sharesDatabaseZero := slices.ContainsFunc(grants, func(g Grant) bool { return g.Within != nil && g.Within.Database == 0 })
 	all := make(map[tokenHash]*Rights, len(grants))
-	for _, g := range grants {
+	for place, g := range grants {
 		r := &Rights{Access: g.Access, Terms: g.Terms, Name: g.Name, lists: sharesDatabaseZero && g.Name == gatewayToken && g.Terms == Terms{}}
 		if old := earlier[g.hash]; old != nil && old.Access == r.Access && old.Name == r.Name && old.lists == r.lists && reflect.DeepEqual(old.Terms, r.Terms) {
 			r = old
 		} else {
 			r.quota = newQuota(g.WritesPerSecond)
 		}
+		r.quota.label.Store(new(labelOf(place, g.Name)))
 		all[g.hash] = r
 	}
 	return all

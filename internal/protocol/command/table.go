@@ -62,6 +62,8 @@ const (
 	Timed
 	// CountsChanges says that the reply 0 means that it has changed nothing.
 	CountsChanges
+	// Pops says that a reply which is null or has no elements means the same.
+	Pops
 	// Unrepeatable says that Redis may leave the same data in another state. So an import copies its key again.
 	Unrepeatable
 	// Draws says that a read chooses at random, so that two callers must not share its reply.
@@ -166,7 +168,7 @@ var Commands = []Command{
 
 	{"sadd", -3, OneKey, anyLevel, Writes | CountsChanges, on(shard.TypeSet, addToSet)},
 	{"srem", -3, OneKey, anyLevel, Writes | CountsChanges, on(shard.TypeSet, removeNamed)},
-	{"spop", -2, OneKey, anyLevel, Writes | Unrepeatable, action(popFromSet)},
+	{"spop", -2, OneKey, anyLevel, Writes | Pops | Unrepeatable, action(popFromSet)},
 	{"smove", 4, TwoKeys, anyLevel, Writes | CountsChanges, action(moveMember)},
 	{"sinterstore", -3, OnlyKeys, anyLevel, Writes, storeSets(intersect)},
 	{"sunionstore", -3, OnlyKeys, anyLevel, Writes, storeSets(unite)},
@@ -186,16 +188,16 @@ var Commands = []Command{
 	{"rpush", -3, OneKey, shard.Level5, Writes, pushValues(backward, true)},
 	{"lpushx", -3, OneKey, shard.Level5, Writes | CountsChanges, pushValues(forward, false)},
 	{"rpushx", -3, OneKey, shard.Level5, Writes | CountsChanges, pushValues(backward, false)},
-	{"lpop", -2, OneKey, shard.Level5, Writes, popValues(forward)},
-	{"rpop", -2, OneKey, shard.Level5, Writes, popValues(backward)},
-	{"lmpop", -4, CountedKeys, shard.Level5, Writes, action(popManyValues)},
-	{"lmove", 5, TwoKeys, shard.Level5, Writes, action(moveValue)},
-	{"rpoplpush", 3, TwoKeys, shard.Level5, Writes, action(moveValue)},
-	{"blpop", -3, KeysAndTimeout, shard.Level5, Writes | Blocks, popFirstValue(forward)},
-	{"brpop", -3, KeysAndTimeout, shard.Level5, Writes | Blocks, popFirstValue(backward)},
-	{"blmpop", -5, TimeoutAndCountedKeys, shard.Level5, Writes | Blocks, action(popManyValues)},
-	{"blmove", 6, TwoKeys, shard.Level5, Writes | Blocks, action(moveValue)},
-	{"brpoplpush", 4, TwoKeys, shard.Level5, Writes | Blocks, action(moveValue)},
+	{"lpop", -2, OneKey, shard.Level5, Writes | Pops, popValues(forward)},
+	{"rpop", -2, OneKey, shard.Level5, Writes | Pops, popValues(backward)},
+	{"lmpop", -4, CountedKeys, shard.Level5, Writes | Pops, action(popManyValues)},
+	{"lmove", 5, TwoKeys, shard.Level5, Writes | Pops, action(moveValue)},
+	{"rpoplpush", 3, TwoKeys, shard.Level5, Writes | Pops, action(moveValue)},
+	{"blpop", -3, KeysAndTimeout, shard.Level5, Writes | Pops | Blocks, popFirstValue(forward)},
+	{"brpop", -3, KeysAndTimeout, shard.Level5, Writes | Pops | Blocks, popFirstValue(backward)},
+	{"blmpop", -5, TimeoutAndCountedKeys, shard.Level5, Writes | Pops | Blocks, action(popManyValues)},
+	{"blmove", 6, TwoKeys, shard.Level5, Writes | Pops | Blocks, action(moveValue)},
+	{"brpoplpush", 4, TwoKeys, shard.Level5, Writes | Pops | Blocks, action(moveValue)},
 	{"lset", 4, OneKey, shard.Level5, Writes, onList(setValue)},
 	{"linsert", 5, OneKey, shard.Level5, Writes | CountsChanges, action(insertValue)},
 	{"lrem", 4, OneKey, shard.Level5, Writes | CountsChanges, action(removeValues)},
@@ -214,12 +216,12 @@ var Commands = []Command{
 	{"zremrangebyrank", 4, OneKey, anyLevel, Writes | CountsChanges, removeRange(byRank)},
 	{"zremrangebyscore", 4, OneKey, anyLevel, Writes | CountsChanges, removeRange(byScore)},
 	{"zremrangebylex", 4, OneKey, anyLevel, Writes | CountsChanges | Unrepeatable, removeRange(byLex)},
-	{"zpopmin", -2, OneKey, anyLevel, Writes, popEnd(forward)},
-	{"zpopmax", -2, OneKey, anyLevel, Writes, popEnd(backward)},
-	{"zmpop", -4, CountedKeys, anyLevel, Writes, action(popManyScored)},
-	{"bzpopmin", -3, KeysAndTimeout, shard.Level5, Writes | Blocks, popFirstScored(forward)},
-	{"bzpopmax", -3, KeysAndTimeout, shard.Level5, Writes | Blocks, popFirstScored(backward)},
-	{"bzmpop", -5, TimeoutAndCountedKeys, shard.Level5, Writes | Blocks, action(popManyScored)},
+	{"zpopmin", -2, OneKey, anyLevel, Writes | Pops, popEnd(forward)},
+	{"zpopmax", -2, OneKey, anyLevel, Writes | Pops, popEnd(backward)},
+	{"zmpop", -4, CountedKeys, anyLevel, Writes | Pops, action(popManyScored)},
+	{"bzpopmin", -3, KeysAndTimeout, shard.Level5, Writes | Pops | Blocks, popFirstScored(forward)},
+	{"bzpopmax", -3, KeysAndTimeout, shard.Level5, Writes | Pops | Blocks, popFirstScored(backward)},
+	{"bzmpop", -5, TimeoutAndCountedKeys, shard.Level5, Writes | Pops | Blocks, action(popManyScored)},
 	{"zrangestore", -5, TwoKeys, anyLevel, Writes, action(storeRange)},
 	{"zinterstore", -4, OneAndCountedKeys, anyLevel, Writes, storeSortedSets(intersect)},
 	{"zunionstore", -4, OneAndCountedKeys, anyLevel, Writes, storeSortedSets(unite)},

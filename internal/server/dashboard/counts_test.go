@@ -7,12 +7,14 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/wait"
 )
 
 // sum adds up a metric over all nodes.
@@ -80,14 +82,23 @@ func TestOnlyChangesCountAsWrites(t *testing.T) {
 		_, _ = pipe.Exec(t.Context()) // Some are meant to fail.
 		return sum(t, c, "cascade_writes_total") - before
 	}
-	for _, commands := range []string{"SET k v", "HSET h f 1", "HSET h f 2", "SADD s m", "INCRBY n 0", "ZADD z 1 m", "ZREM z m"} {
+	for _, commands := range []string{"SET k v", "HSET h f 1", "HSET h f 2", "SADD s m", "INCRBY n 0", "ZADD z 1 m", "ZREM z m", "SPOP s;SADD s m", "ZADD z 1 m;ZPOPMIN z"} {
 		if counted(commands) == 0 {
 			t.Errorf("%s does not count", commands)
 		}
 	}
-	for _, commands := range []string{"HINCRBY k f 1", "SET k v NX", "DEL none", "INCR k;INCR k;INCR k", "HSETNX h f 3", "SADD s m", "MULTI;HGET h f;HDEL h none;EXEC"} {
+	for _, commands := range []string{"HINCRBY k f 1", "SET k v NX", "DEL none", "INCR k;INCR k;INCR k", "HSETNX h f 3", "SADD s m", "MULTI;HGET h f;HDEL h none;EXEC", "SPOP none;SPOP none 2;ZPOPMIN none;LPOP none"} {
 		if got := counted(commands); got != 0 {
 			t.Errorf("%s counts as %v writes", commands, got)
 		}
 	}
+	if got := counted("SADD few a;SPOP few;SPOP few"); got != 2 {
+		t.Errorf("an add and two pops count as %v writes", got)
+	}
+
+	counted(strings.Repeat("GET k;GET k;STRLEN k;", 100) + "GET")
+	wait.Poll{Every: 20 * time.Millisecond, For: patience}.Until(t, "each command is counted once", func() bool {
+		info := stock.Info(t.Context(), "commandstats").Val()
+		return strings.Contains(info, "cmdstat_get:calls=200,usec=0,usec_per_call=0.00,rejected_calls=1,") && strings.Contains(info, "cmdstat_strlen:calls=100,")
+	})
 }

@@ -21,6 +21,8 @@ type Figures struct {
 	Serving int          `json:"serving"`
 	Rates
 	Refused      float64       `json:"refused_reads_per_s"`
+	Failed       float64       `json:"failed_writes_per_s"` // Attempts, at each node that has seen one.
+	Shed         float64       `json:"shed_writes_per_s"`
 	ReadLatency  *Spread       `json:"read_latency"`
 	WriteLatency *Spread       `json:"write_latency"`
 	Lag          *Spread       `json:"lag"`             // Over a sample of each node's copies.
@@ -85,6 +87,8 @@ func (t *tally) add(p *wire.Pulse, lags []meter.Lag) {
 		t.count(load.Reads, load.Writes, traffic.Period)
 	}
 	t.Refused += float64(traffic.Refused) / traffic.Period.Seconds()
+	t.Failed += float64(traffic.Failed) / traffic.Period.Seconds()
+	t.Shed += float64(traffic.Shed) / traffic.Period.Seconds()
 	t.Cores += float64(traffic.CPU) / float64(traffic.Period)
 	t.reads.Add(traffic.ReadLatency)
 	t.writes.Add(traffic.WriteLatency)

@@ -94,12 +94,15 @@ type goClient struct {
 func (c *goClient) serveFrame() bool {
 	req := new(wire.Request)
 	frame, err := c.conn.ReadFrame()
+	taken := uint64(0)
 	for arrival := clock.Now(); err == nil && len(frame) > 0 && !c.conn.Evicted(); {
 		if frame, err = req.Decode(frame); err == nil {
 			c.take(req, arrival)
+			taken++
 			err = c.awaitRoom()
 		}
 	}
+	c.rights.CountRequests(taken)
 	if c.answers.flush(); err != nil {
 		c.hangUp(err)
 	}

@@ -54,7 +54,7 @@ func newMetrics() *metrics {
 func (m *metrics) describe(router *route.Router, redis *resp.Server, commands *meter.Meter, credentials *auth.Credentials) {
 	m.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
 		out <- web.Histogram("gateway_command_duration_seconds", web.CommandsHelp, &commands.CommandLatency)
-		web.DescribeRefused(out, redis.Refused())
+		web.DescribeUsage(out, redis, credentials)
 	}))
 	f, labels := m.factory, prometheus.Labels{"region": strings.ToValidUTF8(string(router.Region()), "?"), "version": version.Number()}
 	f.NewGauge(prometheus.GaugeOpts{Name: "info", Help: "Names the gateway's region and version. Always 1.", ConstLabels: labels}).Set(1)

@@ -29,5 +29,6 @@ func (c *client) flooded(now shard.Instant) bool {
 
 func (c *client) refuseInFlood(req *wire.Request) {
 	c.node.engine.load.overloaded.Add(1)
+	c.node.reads.meter.WriteFailed(wire.Overloaded)
 	c.out = (&wire.Response{Call: req.Call, Verb: wire.Change, Refusal: *route.ErrFlood}).Append(c.out)
 }

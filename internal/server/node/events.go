@@ -36,8 +36,9 @@ type events struct {
 	logger   *slog.Logger
 	mu       sync.Mutex
 	gathered []gathered
-	recent   []wire.Event              // Oldest first.
-	leaders  map[shard.ID]shard.NodeID // The last other node to lead each shard.
+	recent   []wire.Event                // Oldest first.
+	leaders  map[shard.ID]shard.NodeID   // The last other node to lead each shard.
+	departed map[shard.ID][]shard.NodeID // The members that have left each sync set, and whose places no recruit has taken.
 }
 
 // gathered is the same event on some number of shards. It names the first.
@@ -57,12 +58,36 @@ func (l *events) ledBy(id shard.ID, primary shard.NodeID) {
 	l.leaders[id] = primary
 }
 
+// reconfigured notes who has left a sync set, so that a recruit can name whose place it takes.
+func (l *events) reconfigured(before, after shard.Config) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.departed == nil {
+		l.departed = map[shard.ID][]shard.NodeID{}
+	}
+	gone := append(l.departed[after.Shard], shard.Nodes(before.Members)...)
+	gone = slices.DeleteFunc(gone, func(node shard.NodeID) bool {
+		_, listed := after.Listed(node)
+		return listed
+	})
+	places := max(0, shard.FullSet-len(after.Members))
+	for _, m := range after.Members {
+		if _, listed := before.Listed(m.Node); !listed {
+			places++
+		}
+	}
+	l.departed[after.Shard] = gone[max(0, len(gone)-places):]
+}
+
 func (l *events) add(e replica.Event) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if e.Kind == replica.TookOver {
 		e.Peer = l.leaders[e.Shard]
 		delete(l.leaders, e.Shard)
+	}
+	if gone := l.departed[e.Shard]; e.Kind == replica.Recruited && len(gone) > 0 {
+		e.Reason, l.departed[e.Shard] = "in place of "+string(gone[0]), gone[1:]
 	}
 	i := slices.IndexFunc(l.gathered, func(g gathered) bool { return g.Kind == e.Kind && g.Peer == e.Peer && g.Reason == e.Reason })
 	if i >= 0 {

@@ -38,7 +38,9 @@ func (n *node) informedRouter(o route.Options) *route.Router {
 
 // adopted runs inside a step.
 func (n *node) adopted(config shard.Config) {
-	n.forwarder.configs[config.Shard].Store(&config)
+	if before := n.forwarder.configs[config.Shard].Swap(&config); before != nil && before.Epoch != config.Epoch {
+		n.events.reconfigured(*before, config)
+	}
 	n.seats.touch()
 	if primary := config.Primary().Node; primary != n.ID {
 		n.events.ledBy(config.Shard, primary)

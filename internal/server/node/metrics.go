@@ -98,9 +98,11 @@ func (c collector) describeNode(out chan<- prometheus.Metric) {
 	out <- web.Histogram("read_duration_seconds", "From a read's arrival until its answer is ready, estimated from a sample.", &traffic.ReadLatency)
 	out <- web.Histogram("write_duration_seconds", "From a write's arrival at its primary until it has committed.", &traffic.WriteLatency)
 	out <- web.Histogram("command_duration_seconds", web.CommandsHelp, &traffic.CommandLatency)
-	if redis := n.redis.Load(); redis != nil {
-		web.DescribeRefused(out, redis.Refused())
-	}
+	web.DescribeUsage(out, n.redis.Load(), n.credentials)
+	failures := prometheus.NewDesc("cascade_write_failures_total", "Attempts to write that this node has answered with an error, or got one for.", []string{"kind"}, nil)
+	failed, shed := traffic.WriteFailures()
+	out <- prometheus.MustNewConstMetric(failures, prometheus.CounterValue, float64(failed), "failed")
+	out <- prometheus.MustNewConstMetric(failures, prometheus.CounterValue, float64(shed), "shed")
 }
 
 // describeLoad shows where work waits, and what becomes of writes.

@@ -83,6 +83,7 @@ func (c *conn) logOut() {
 	}
 	l.within = nil
 	l.rights = l.access.Rights()
+	c.card.calls.countFor(c.server, l.rights)
 }
 
 // logIn reports whether the token is good. An open server takes any, so that a
@@ -101,6 +102,7 @@ func (c *conn) logIn(token string) bool {
 		c.database = l.within.Database
 	}
 	l.access, l.rights, l.token, l.reviewed, l.lapse = rights.Access, rights, token, clock.Now(), fence{}
+	c.card.calls.countFor(c.server, rights)
 	c.stopWaiting()
 	return true
 }

@@ -24,6 +24,7 @@ func (s *Server) takeCensus() census {
 	s.census = census{at: now, commands: s.pastCommands}
 	for c := range s.conns {
 		s.census.commands += c.card.commands.Load()
+		c.card.calls.drain(s)
 		if since, busy := c.card.state(); busy {
 			s.census.longestWait = max(s.census.longestWait, now.Sub(since))
 		}

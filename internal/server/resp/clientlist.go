@@ -20,6 +20,7 @@ type card struct {
 	born     shard.Instant
 	identity atomic.Pointer[identity] // Nil for a gateway's Go client.
 	commands atomic.Int64
+	calls    callCounts
 	since    atomic.Int64 // When it fell idle, or negated, when its oldest unanswered command came.
 }
 

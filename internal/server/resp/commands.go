@@ -30,6 +30,7 @@ var (
 // handler is how a server takes one command.
 type handler struct {
 	name    string
+	number  commandNumber
 	arity   int // Words, the name included. Negative means "at least".
 	needs   auth.Access
 	level   shard.Level // The feature level that it waits for, or zero.
@@ -63,6 +64,7 @@ func lookUp(name []byte) *handler {
 
 func init() {
 	for _, cmd := range slices.Concat(keyCommands(), positionCommands(), connectionCommands(), keyspaceCommands(), channelCommands(), scriptCommands(), databaseCommands()) {
+		cmd.number, commandNames = commandNumber(len(commandNames)), append(commandNames, cmd.name)
 		commands[cmd.name] = &cmd
 	}
 }

@@ -25,6 +25,7 @@ const (
 
 // heldRead is a command of a turn. It reads rows, or a page, or has a query run on its keys.
 type heldRead struct {
+	cmd         *handler
 	end         int // Of the command, in the read buffer.
 	first, keys int // Places in the turn's keys. A page's prefix counts as its key.
 	query       shard.Command
@@ -124,6 +125,7 @@ func (t *turn) holdOne(c *conn, a args, end int) int {
 	first, count := len(t.keys), len(t.reads)
 	t.reads = slices.Grow(t.reads, 1)[:count+1] // What lies past its end is zero.
 	r := &t.reads[count]
+	r.cmd = cmd
 	r.end, r.first, r.maxAge, r.linearizable, r.repeatable = end, first, c.view.plainAge(), !c.view.readOnly, true
 	keys := cmd.hold(t, c, cmd, a, r)
 	if count == 0 {

@@ -164,6 +164,7 @@ func (s *Server) admit(socket net.Conn, from *port) (rejecting bool) {
 			defer s.mu.Unlock()
 			delete(s.conns, c)
 			s.pastCommands += c.card.commands.Load()
+			c.card.calls.drain(s)
 		}
 		go c.serve()
 	}

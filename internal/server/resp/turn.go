@@ -313,6 +313,7 @@ func (m *member) takeAnswered() {
 		used := m.reads[m.answered-1].end - m.stream.start
 		m.stream.start += used
 		m.batchCommands += m.answered
+		m.countHeld(m.reads[:m.answered])
 		m.workedBytes += used
 		m.parser.scanned = 0 // The first of them may have come in pieces.
 	}

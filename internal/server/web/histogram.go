@@ -25,13 +25,3 @@ func LabelledHistogram(name, help string, labels prometheus.Labels, latencies *m
 	}
 	return prometheus.MustNewConstHistogram(prometheus.NewDesc("cascade_"+name, help, nil, labels), count, latencies.Seconds(), buckets)
 }
-
-// DescribeRefused exports a server's counts of the Redis commands that it has refused for what Cascade lacks.
-func DescribeRefused(out chan<- prometheus.Metric, counts map[string]uint64) {
-	refused := prometheus.NewDesc("cascade_refused_commands_total", "Redis commands that were refused for what Cascade lacks.", []string{"command"}, nil)
-	for name, count := range counts {
-		if count > 0 { // Thousands of nodes are scraped, so a series starts only with its first refusal.
-			out <- prometheus.MustNewConstMetric(refused, prometheus.CounterValue, float64(count), name)
-		}
-	}
-}

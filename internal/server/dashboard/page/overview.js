@@ -2,7 +2,9 @@
 
 import { NONE, bytes, count, day, duration, find, html, over, problem, shardLink, show, showList, showText, svg, timeOfDay, tint, whole } from './dom.js';
 
-const HISTORY_POINTS = 60;
+// The graphs span HISTORY_S, and have a gap where no figures came for GAP_S.
+const HISTORY_S = 120;
+const GAP_S = 4;
 const HOT_SHARDS = 6;
 const HOT_KEYS = 8;
 
@@ -13,14 +15,17 @@ const tiles = [
   { label: 'Write latency, p99', format: duration, pick: (t) => t.write_latency?.p99_ns },
   { label: 'Lag, p99', format: duration, pick: (t) => t.lag?.p99_ns, growing: (t) => t.lag?.p99_growing },
   { label: 'Staleness bound', format: duration, pick: (t) => (t.serving ? t.oldest_proof_ns : null) },
+  { label: 'Failed writes/s', format: count, pick: (t) => t.failed_writes_per_s, bad: true },
+  { label: 'Shed writes/s', format: count, pick: (t) => t.shed_writes_per_s, bad: true },
 ];
 const history = [];
 
 export function drawOverview(o) {
-  if (!o.measuring) history.push(o.total);
-  if (history.length > HISTORY_POINTS) history.shift();
+  const now = performance.now() / 1000;
+  if (!o.measuring) history.push({ at: now, total: o.total });
+  while (history.length && history[0].at < now - HISTORY_S) history.shift();
   drawHealth(o);
-  show(find('#tiles'), tiles.map((t) => tile(t, o)));
+  show(find('#tiles'), tiles.map((t) => tile(t, o, now)));
   show(find('#regions tbody'), o.regions.map((r) => row(regionRow(r, o.measuring))));
   drawHomes(o.homes ?? []);
   const rates = (hot) => [count(hot.reads_per_s), count(hot.writes_per_s)];
@@ -48,24 +53,28 @@ function drawHealth(o) {
   show(find('#problems'), rows);
 }
 
-function tile({ label, format, pick, growing }, o) {
-  const values = history.map((total) => pick(total) ?? null);
-  const top = Math.max(...values, 1) * 1.1;
-  const last = Math.max(values.length - 1, 1);
-  const graph = stretches(values).flatMap((stretch) => {
-    const points = stretch.map((i) => `${i},${1 - values[i] / top}`).join(' ');
-    return [svg('polygon', { points: `${stretch[0]},1 ${points} ${stretch.at(-1)},1` }), svg('polyline', { points })];
+function tile({ label, format, pick, growing, bad }, o, now) {
+  const points = history.map(({ at, total }) => ({ x: at - now + HISTORY_S, value: pick(total) ?? null }));
+  const top = Math.max(...points.map((p) => p.value), 1) * 1.1;
+  const graph = stretches(points).flatMap((stretch) => {
+    const line = stretch.map((p) => `${p.x},${1 - p.value / top}`).join(' ');
+    return [svg('polygon', { points: `${stretch[0].x},1 ${line} ${stretch.at(-1).x},1` }), svg('polyline', { points: line })];
   });
-  return html('section', { class: 'tile' },
+  const before = (seconds) => html('span', {}, timeOfDay(o.at - seconds * 1e6));
+  return html('section', { class: bad && points.some((p) => p.value > 0) ? 'tile troubled' : 'tile' },
     html('span', { class: 'dim' }, label),
     html('b', {}, o.measuring ? '…' : over(growing?.(o.total), format(pick(o.total)))),
-    svg('svg', { viewBox: `0 0 ${last} 1`, preserveAspectRatio: 'none' }, ...graph));
+    svg('svg', { viewBox: `0 0 ${HISTORY_S} 1`, preserveAspectRatio: 'none' }, ...graph),
+    html('div', { class: 'axis dim' }, before(HISTORY_S), before(0)));
 }
 
-// stretches returns the runs of places that have a value, so that a graph has a gap where nothing was measured.
-function stretches(values) {
+// stretches returns the runs of points that have a value, so that a graph has a gap where nothing was measured.
+function stretches(points) {
   const all = [[]];
-  values.forEach((value, i) => (value == null ? all.push([]) : all.at(-1).push(i)));
+  for (const point of points) {
+    if (point.value == null || point.x - all.at(-1).at(-1)?.x > GAP_S) all.push([]);
+    if (point.value != null) all.at(-1).push(point);
+  }
   return all.filter((stretch) => stretch.length > 1);
 }
 
