@@ -232,12 +232,13 @@ func tryOtherCommands(t *testing.T, s services, addr string, token confinedToken
 	}
 	must(t, conn.Eval(ctx, "return #KEYS", nil).Err())
 	var keys []string
-	scan := conn.Scan(ctx, 0, "", 10).Iterator()
-	for scan.Next(ctx) {
-		keys = append(keys, scan.Val())
+	for cursor, first := uint64(0), true; first || cursor != 0; first = false {
+		page, next, err := conn.Scan(ctx, cursor, "", 10).Result()
+		must(t, err)
+		keys, cursor = append(keys, page...), next
 	}
-	if size := conn.DBSize(ctx); scan.Err() != nil || !slices.Equal(keys, []string{ownKey}) || size.Val() != 1 {
-		t.Errorf("%s scanned %q: %v, and %v", token.name, keys, scan.Err(), size)
+	if size := conn.DBSize(ctx); !slices.Equal(keys, []string{ownKey}) || size.Val() != 1 {
+		t.Errorf("%s scanned %q, and %v", token.name, keys, size)
 	}
 	feed := anyOf("CS.CHANGES", "DB", fmt.Sprint(token.database), "AFTER", "0")
 	if token.database == 0 {

@@ -55,11 +55,14 @@ func (r *Rights) Spend(writes int, patience time.Duration) (wait time.Duration, 
 	}
 	if q.limiter != nil {
 		now := time.Now()
-		taken := q.limiter.ReserveN(now, min(writes, r.WritesPerSecond)) // A larger batch could never pass.
+		taken := q.limiter.ReserveN(now, min(writes, r.WritesPerSecond)) // A larger batch could never pass, so it owes the rest.
 		if wait = taken.DelayFrom(now); wait > patience {
 			taken.CancelAt(now)
 			q.shed.Add(uint64(writes))
 			return 0, wire.Refuse(wire.Overloaded, "this token may make %d writes a second at each server", r.WritesPerSecond)
+		}
+		for owed := writes - r.WritesPerSecond; owed > 0; owed -= r.WritesPerSecond {
+			q.limiter.ReserveN(now, min(owed, r.WritesPerSecond))
 		}
 	}
 	q.writes.Add(uint64(writes))

@@ -75,6 +75,10 @@ func TestAQuotaHoldsATokenToItsRate(t *testing.T) {
 		if _, bad := rights.Spend(1000, 0); bad != nil {
 			t.Errorf("a batch above the rate can never pass: %v", bad)
 		}
+		time.Sleep(8 * time.Second)
+		if _, bad := rights.Spend(1, 0); bad == nil {
+			t.Error("that batch was not charged in full")
+		}
 	})
 }
 

@@ -65,7 +65,7 @@ func (l *events) reconfigured(before, after shard.Config) {
 	if l.departed == nil {
 		l.departed = map[shard.ID][]shard.NodeID{}
 	}
-	gone := append(l.departed[after.Shard], shard.Nodes(before.Members)...)
+	gone := slices.Concat(l.departed[after.Shard], shard.Nodes(before.Members))
 	gone = slices.DeleteFunc(gone, func(node shard.NodeID) bool {
 		_, listed := after.Listed(node)
 		return listed
