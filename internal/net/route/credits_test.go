@@ -99,6 +99,9 @@ func TestAClientShedsMostOfAFloodItself(t *testing.T) {
 		t.Errorf("%d writes made %d attempts", writes, n)
 	}
 	f.nodes[0].heal()
+	modest := put("k")
+	modest.Write.Modest = true
+	must(t, r, modest) // The client sheds no such write itself.
 	time.Sleep(keptQueue + time.Millisecond)
 	must(t, r, put("k"))
 }
@@ -117,6 +120,24 @@ func TestAWriteThatHasWaitedIsMarkedLateForItsForwarder(t *testing.T) {
 			t.Errorf("after %v, Late is %v: %v", waited, req.Late, err)
 		}
 		req = put("k")
+	}
+}
+
+func TestAForwarderHearsOfAModestWriteOnlyFromLevel5(t *testing.T) {
+	t.Parallel()
+	r := newFakeCluster(t).dial(t, Options{})
+	way := r.peers[through(t, r)]
+	r.mu.Lock()
+	defer r.unlock()
+	for _, level := range []shard.Level{shard.Level4, shard.Level5} {
+		req := put("k")
+		req.Write.Modest = true
+		c := r.newCall(req, Plan{}, nil, r.now())
+		c.forwarded = true
+		s := newStamper(way, level, c.began)
+		if _, err := req.Decode(s.append(nil, c)); err != nil || req.Write.Modest != (level == shard.Level5) {
+			t.Errorf("at level %d, Modest is %v: %v", level, req.Write.Modest, err)
+		}
 	}
 }
 

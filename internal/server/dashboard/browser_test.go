@@ -248,8 +248,7 @@ func TestBrowserGraphsFailedWritesOverTime(t *testing.T) {
 	const lines = "document.querySelectorAll('.tile:nth-child(7) polyline').length"
 	b, edit := openEdited(t)
 	edit.Store(new(func(o *Overview) { o.Total.Failed, o.Total.Shed = 321, 45 }))
-	b.shows(".tile.troubled:nth-child(7) b", "321")
-	b.shows(".tile.troubled:nth-child(8) b", "45")
+	b.expect("[...document.querySelectorAll('.tile.troubled b')].map((b) => b.textContent).join() === '321,45'")
 	b.expect(lines + ` == 1 && /^(\d\d:\d\d:\d\d){2}$/.test(document.querySelector('.tile .axis').textContent)`)
 	b.expect("((now) => (performance.now = () => now() + 10_000, true))(performance.now.bind(performance))") // As after a time without answers.
 	b.expect(lines + " >= 2")
