@@ -28,6 +28,14 @@ type Seats struct {
 	// Refilled says that the copy may have begun empty after a rebuild of the control store, or half erased,
 	// and has had no proof since. Its node may have freed more than other copies have given back.
 	Refilled bool `json:"refilled,omitempty"`
+	// Begun outlasts the entry in the log, for a control store that hides its config (S20). Only Level5 has such entries.
+	Begun Beginning `json:"begun,omitzero"`
+}
+
+// Beginning names the last config whose FirstEntry a copy has applied, and so knows to be committed.
+type Beginning struct {
+	Epoch  Epoch        `json:"epoch"`
+	Digest ConfigDigest `json:"digest,string"`
 }
 
 // With returns the seats after a config has been seen.
@@ -63,5 +71,6 @@ func (s Seats) MembersAt(epoch Epoch) (members []Member) {
 
 // Equal reports whether both say the same.
 func (s Seats) Equal(other Seats) bool {
-	return s.Proven == other.Proven && s.ProvenBy == other.ProvenBy && s.Refilled == other.Refilled && slices.Equal(s.Last, other.Last)
+	return s.Proven == other.Proven && s.ProvenBy == other.ProvenBy && s.Refilled == other.Refilled && s.Begun == other.Begun &&
+		slices.Equal(s.Last, other.Last)
 }

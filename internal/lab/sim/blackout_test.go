@@ -13,6 +13,7 @@ func TestS9AGroupRecoversSoonAfterItsStore(t *testing.T) {
 	t.Parallel()
 	x := newTimeline(t, 8, 0)
 	x.withheld = 0.9
+	x.store.keepVisiting()
 	x.advance(time.Second / 2)
 	for _, n := range x.nodes {
 		n.cutPower(false)
@@ -25,14 +26,13 @@ func TestS9AGroupRecoversSoonAfterItsStore(t *testing.T) {
 	x.advance(2 * time.Second)
 	x.store.down, x.faultAt = false, x.now
 	x.store.restart(func([]shard.Config) int { return 0 })
-	x.store.keepVisiting()
 	x.watchSteps()
 	for x.err == nil && x.writable() < 100 && x.now.sub(x.faultAt) < 10*time.Second {
 		x.advance(sampleEvery)
 	}
 	took := x.now.sub(x.faultAt)
 	t.Logf("writable after %v, with the steps %v", took, x.steps)
-	if x.err != nil || took > 1300*time.Millisecond || x.sets() != 1 {
+	if x.err != nil || took > 1100*time.Millisecond || x.sets() != 1 {
 		t.Errorf("%d sync sets took writes %v after the store's return: %v", x.sets(), took, x.err)
 	}
 }

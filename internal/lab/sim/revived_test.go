@@ -205,24 +205,35 @@ func TestS20AnEmptiedWitnessDoesNotSpeakForASilentOne(t *testing.T) {
 
 // Nobody who is left can show that b's config has taken effect, and the replaced one has lost two members.
 func TestAShardOutlivesTwoPrimariesAndARestartOfTheStore(t *testing.T) {
-	for name, story := range map[string]string{
-		"the second has logged nothing": `
-			drop b * Append Feed
-			crash a
-			within 3s epoch=2 c.config=current
-			store down`,
-		"the store was down for longer than the log reaches": `
-			trim-log *
-			crash a
-			within 3s primary=b writable=yes
-			store down
-			load 10ms
-			advance 20s`,
-	} {
+	const setUp = `cluster nodes=7
+		drop b * Append Feed
+		crash a
+		within 3s epoch=2 c.config=current
+		store down
+		crash b
+		mend
+		store up
+		restart-store`
+	tellOfWait(t, knownbug.Always(t, "hidden-config-waits-for-dead-members", unmetClaim), setUp,
+		"within 10s primary!=b writable=yes", "advance 10s \n start a b \n within 10s writable=yes generation=0")
+}
+
+// The store is down before b has settled its config, and for so long that every log drops that config's first entry.
+func TestS20ASavedFirstEntryRevealsAConfigThatTheLogsHaveDropped(t *testing.T) {
+	const begin = `cluster nodes=7
+		restart-store # The simulated nodes save their seats from here on.
+		advance 3s
+		trim-log *
+		crash a
+		within 3s primary=b writable=yes
+		store down
+		load 10ms
+		advance 20s
+		crash b
+	`
+	for name, faults := range map[string]string{"all others run on": "", "they restart": "kill c f1 f2 f3 f4 \n start c f1 f2 f3 f4"} {
 		t.Run(name, func(t *testing.T) {
-			setUp := "cluster nodes=7" + story + "\n crash b \n mend \n store up \n restart-store"
-			tellOfWait(t, knownbug.Always(t, "hidden-config-waits-for-dead-members", unmetClaim), setUp,
-				"within 10s primary!=b writable=yes", "advance 10s \n start a b \n within 10s writable=yes generation=0")
+			tell(t, begin+faults+"\n store up \n restart-store \n within 10s primary!=b writable=yes generation=0")
 		})
 	}
 }

@@ -104,10 +104,11 @@ type unit struct {
 	guards    *camp // Set while it is a sentry.
 	tickedAt  shard.Instant
 
-	openedAt  shard.Instant
-	proofBoot shard.BootID // See syncProof.
-	proofMark replica.Mark
-	sealedEnd logEnd // See syncIfSealed.
+	appliedEpoch shard.Epoch // See noteBeginnings.
+	openedAt     shard.Instant
+	proofBoot    shard.BootID // See syncProof.
+	proofMark    replica.Mark
+	sealedEnd    logEnd // See syncIfSealed.
 }
 
 // New replays the log, and returns a Core in its first step. Call End next.

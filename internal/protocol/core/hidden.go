@@ -25,6 +25,9 @@ func (c *Core) Judge(stored shard.Stored, logged replica.FirstEntry) Verdict {
 	if u == nil {
 		return Assents
 	}
+	if c.seats[hidden.Shard].Begun == (shard.Beginning{Epoch: hidden.Epoch, Digest: hidden.Digest()}) && logged.Digest == 0 {
+		logged = replica.FirstEntry{Digest: hidden.Digest(), Committed: true} // The log has dropped it since.
+	}
 	known, last := u.copy.Config(), u.copy.Last()
 	seated := c.seats[hidden.Shard].MembersAt(hidden.Epoch)
 	named := logged.Digest == hidden.Digest()
@@ -44,6 +47,20 @@ func (c *Core) Judge(stored shard.Stored, logged replica.FirstEntry) Verdict {
 		return Abstains
 	}
 	return Assents
+}
+
+// noteBeginnings puts the first entry of a new epoch into the seats, since the log may drop it before its config is settled.
+func (c *Core) noteBeginnings(u *unit, applied []shard.Entry) {
+	if len(applied) == 0 || applied[len(applied)-1].Epoch <= u.appliedEpoch {
+		return
+	}
+	u.appliedEpoch = applied[len(applied)-1].Epoch
+	first := applied[slices.IndexFunc(applied, func(e shard.Entry) bool { return e.Epoch == u.appliedEpoch })]
+	if digest := first.ConfigDigest(); digest != 0 {
+		seats := c.seats[u.copy.ID]
+		seats.Begun = shard.Beginning{Epoch: first.Epoch, Digest: digest}
+		c.seats[u.copy.ID], c.seatsSettled = seats, false
+	}
 }
 
 // Assent returns what goes with the verdict Assents. It names the nodes that may know of a swap of

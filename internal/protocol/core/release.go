@@ -75,7 +75,11 @@ func (c *Core) open(id shard.ID) {
 	}
 	held := replica.Open(c.host, id)
 	u := &unit{copy: held, set: c.sets.New(held, c.seats[id]), branch: c.trees.New(held), surplus: !c.keeps(id), openedAt: c.host.Now}
-	held.OnApplied = u.set.Applied
+	u.appliedEpoch = held.Committed().Epoch
+	held.OnApplied = func(entries []shard.Entry) {
+		u.set.Applied(entries)
+		c.noteBeginnings(u, entries)
+	}
 	c.noteIfRefilled(held)
 	c.seatsSettled = false
 	c.byID[id], c.units, c.awake = u, append(c.units, u), append(c.awake, u)
