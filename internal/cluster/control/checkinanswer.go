@@ -100,16 +100,8 @@ func (r *running) commitAnew(ctx context.Context, server *etcdserver.EtcdServer)
 
 // tryCommit records any Restart that this member owes, and then commits an entry that changes nothing.
 func (r *running) tryCommit(ctx context.Context, server *etcdserver.EtcdServer) (commit, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := underLeader(ctx, server)
 	defer cancel()
-	changed := server.LeaderChangedNotify()
-	go func() {
-		select {
-		case <-changed: // An entry that went to a dead leader gets no answer.
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
 	if err := r.resumed.record(ctx); err != nil {
 		return commit{}, err
 	}

@@ -79,36 +79,45 @@ func (t threshold) crossed() bool {
 
 // cross records a new Restart if the member has restarted, and then lets clients in. It gives up if check fails.
 // It records none if the member has the history of ranOn, which may be nil.
+//
+// It does not wait until etcd calls itself ready. That takes an entry which an early change of leader can lose, and which etcd repeats only after 7 s.
 func (t threshold) cross(ctx context.Context, server *etcdserver.EtcdServer, restarted bool, ranOn *commit, owed *debts, check func(context.Context) error) (err error) {
 	if !restarted {
 		close(t)
 		return nil
 	}
+	ctx, done := context.WithCancel(ctx)
+	defer done()
 	strain := 0
-	untilDone(ctx, server, callTimeout, func(call context.Context) bool {
+	retry(ctx, func() {
+		term, endTerm := underLeader(ctx, server)
+		defer endTerm()
+		call, cancelCall := context.WithTimeout(term, callTimeout)
+		defer cancelCall()
 		if err = check(call); err != nil {
-			return true
+			done()
+			return
 		}
-		put, cancel := context.WithTimeout(ctx, callTimeout<<strain) // Slow disks may take longer than the first try.
-		defer cancel()
+		put, cancelPut := context.WithTimeout(term, callTimeout<<strain) // Slow disks may take longer than the first try.
+		defer cancelPut()
 		strain = min(strain+1, maxStrain)
-		if ranOn != nil {
-			same, failure := ranOn.continuedBy(put, server)
-			if same {
-				close(t)
-			}
-			if same || failure != nil {
-				return same
-			}
-		}
-		owed.draw()
-		failure := owed.recordRestart(put, server)
-		if failure == nil {
+		if term.Err() == nil && settleRestart(put, server, ranOn, owed) == nil {
 			close(t)
+			done()
 		}
-		return failure == nil
 	})
 	return err
+}
+
+// settleRestart returns nil once the member's history is that of ranOn, or has a Restart from after its start.
+func settleRestart(ctx context.Context, server *etcdserver.EtcdServer, ranOn *commit, owed *debts) error {
+	if ranOn != nil {
+		if same, err := ranOn.continuedBy(ctx, server); same || err != nil {
+			return err
+		}
+	}
+	owed.draw()
+	return owed.recordRestart(ctx, server)
 }
 
 // WatchRestarts calls seen with the last Restart, if there was one, and with later

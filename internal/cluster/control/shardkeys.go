@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -23,25 +24,35 @@ type shardValue struct {
 	after datedRestart
 }
 
-// readShards returns the value that each of some shards has under a prefix, if any.
-func (c *Client) readShards(ctx context.Context, commit committer, prefix string, ids []shard.ID) (map[shard.ID]shardValue, error) {
-	batches := slices.Collect(slices.Chunk(rangesOver(prefix, ids), maxTxnShards))
-	replies := make([]*clientv3.TxnResponse, len(batches))
+// guardInParts runs the ops of many shards in transactions that overlap, since each may take a trip between regions.
+// Every transaction ends with the ops in also. It returns the answers of each, in order.
+func (c *Client) guardInParts(ctx context.Context, commit committer, ops []clientv3.Op, also ...clientv3.Op) ([][]*etcdserverpb.ResponseOp, error) {
+	parts := slices.Collect(slices.Chunk(ops, maxTxnShards))
+	answers := make([][]*etcdserverpb.ResponseOp, len(parts))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxTxnsInFlight)
-	for i, ops := range batches {
-		group.Go(func() (err error) {
-			replies[i], err = c.guard(ctx, commit, append(ops, clientv3.OpGet(restartKey))...)
+	for i, part := range parts {
+		group.Go(func() error {
+			reply, err := c.guard(ctx, commit, append(part, also...)...)
+			if err == nil {
+				answers[i] = reply.Responses[:len(part)+len(also)]
+			}
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
+	return answers, group.Wait()
+}
+
+// readShards returns the value that each of some shards has under a prefix, if any.
+func (c *Client) readShards(ctx context.Context, commit committer, prefix string, ids []shard.ID) (map[shard.ID]shardValue, error) {
+	replies, err := c.guardInParts(ctx, commit, rangesOver(prefix, ids), clientv3.OpGet(restartKey))
+	if err != nil {
 		return nil, err
 	}
 	values := make(map[shard.ID]shardValue, len(ids))
-	for i, reply := range replies {
-		after := c.noteRestart(entryOf(reply.Responses[len(batches[i])]))
-		for _, answer := range reply.Responses[:len(batches[i])] {
+	for _, answers := range replies {
+		after := c.noteRestart(entryOf(answers[len(answers)-1]))
+		for _, answer := range answers[:len(answers)-1] {
 			for _, kv := range answer.GetResponseRange().GetKvs() {
 				id, err := strconv.ParseUint(string(kv.Key[len(prefix):]), 10, 16)
 				if err != nil {

@@ -125,12 +125,8 @@ func (c *Client) Settle(ctx context.Context, configs []shard.Config) error {
 
 // writeEach sends as many transactions as the ops need. No two may be on one key.
 func (c *Client) writeEach(ctx context.Context, ops []clientv3.Op) error {
-	for some := range slices.Chunk(ops, maxTxnShards) {
-		if _, err := c.guard(ctx, c.pool.queue, some...); err != nil {
-			return err
-		}
-	}
-	return nil
+	_, err := c.guardInParts(ctx, c.pool.queue, ops)
+	return err
 }
 
 // Reveal makes the store answer with each of these configs that it hides, until it next restarts.

@@ -23,23 +23,21 @@ type Watermark struct {
 // RaiseWatermarks stores each watermark that is above its shard's, and returns in order
 // what the store then held. A zero point only reads. No shard may come twice.
 func (c *Client) RaiseWatermarks(ctx context.Context, marks []Watermark) (held []Watermark, err error) {
-	for some := range slices.Chunk(marks, maxTxnShards) {
-		ops := make([]clientv3.Op, len(some))
-		for i, mark := range some {
-			ops[i] = mark.raise()
+	ops := make([]clientv3.Op, len(marks))
+	for i, mark := range marks {
+		ops[i] = mark.raise()
+	}
+	answers, err := c.guardInParts(ctx, c.pool.queue, ops)
+	if err != nil {
+		return nil, err
+	}
+	for i, answer := range slices.Concat(answers...) {
+		stored := Watermark{Shard: marks[i].Shard}
+		value := valueOf(lastOf(answer))
+		if value != nil && json.Unmarshal(value[min(stampBytes, len(value)):], &stored.Point) != nil {
+			return nil, fmt.Errorf("watermark of shard %d: %w", stored.Shard, errBadValue)
 		}
-		reply, err := c.guard(ctx, c.pool.queue, ops...)
-		if err != nil {
-			return nil, err
-		}
-		for i, mark := range some {
-			stored := Watermark{Shard: mark.Shard}
-			value := valueOf(lastOf(reply.Responses[i]))
-			if value != nil && json.Unmarshal(value[min(stampBytes, len(value)):], &stored.Point) != nil {
-				return nil, fmt.Errorf("watermark of shard %d: %w", mark.Shard, errBadValue)
-			}
-			held = append(held, stored)
-		}
+		held = append(held, stored)
 	}
 	return held, nil
 }
