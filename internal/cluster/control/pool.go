@@ -29,12 +29,13 @@ func (t txn) onlyReads() bool {
 // pool chooses among the members itself. etcd's own client spreads calls over
 // all of them, and keeps sending a share to one that is paused.
 type pool struct {
-	options   Options
-	endpoints atomic.Pointer[[]*endpoint] // Replaced whole, under mu.
-	frugal    atomic.Bool
-	preferred atomic.Pointer[endpoint] // The one that is nearest, connected first, or has answered in its place.
-	answered  atomic.Pointer[endpoint] // The one that won the last race.
-	strain    atomic.Int32             // Queued calls that have timed out since a quick answer.
+	options    Options
+	endpoints  atomic.Pointer[[]*endpoint] // Replaced whole, under mu.
+	frugal     atomic.Bool
+	preferred  atomic.Pointer[endpoint]  // The one that is nearest, connected first, or has answered in its place.
+	answered   atomic.Pointer[endpoint]  // The one that won the last race.
+	answeredAt atomic.Pointer[time.Time] // Nil until one has.
+	strain     atomic.Int32              // Queued calls that have timed out since a quick answer.
 
 	calledAt  atomic.Pointer[time.Time]
 	called    chan struct{} // Gets a value for a call,
@@ -241,6 +242,14 @@ func (p *pool) queue(ctx context.Context, t txn) (*clientv3.TxnResponse, error) 
 	return reply, err
 }
 
+// moreLikelyBusyThanSilent reports that a member has just answered, or that none has yet, as after a loss of power.
+// A cohort's transaction then goes to the others late. Each copy of a swap costs every member its work again,
+// so the copies of many groups' swaps would make a slow store ever slower.
+func (p *pool) moreLikelyBusyThanSilent(e *endpoint) bool {
+	at := p.answeredAt.Load()
+	return at == nil || p.proven() == e && time.Since(*at) < callTimeout
+}
+
 // race sends t to the preferred endpoint, and to one more each time that one
 // fails or hedgeAfter passes. The first answer wins.
 func (p *pool) race(ctx context.Context, t txn, timeout, hedgeAfter time.Duration) (*clientv3.TxnResponse, error) {
@@ -258,6 +267,10 @@ func (p *pool) race(ctx context.Context, t txn, timeout, hedgeAfter time.Duratio
 	count, first := len(order), order[0]
 	results := make(chan result, count)
 	var sent, failed int
+	pause, growth := hedgeAfter, time.Duration(1)
+	if len(t.then) >= largeRead && p.moreLikelyBusyThanSilent(first) {
+		pause, growth = max(pause, frugalHedge), 2
+	}
 	began := time.Now()
 	for {
 		var hedge <-chan time.Time
@@ -268,13 +281,14 @@ func (p *pool) race(ctx context.Context, t txn, timeout, hedgeAfter time.Duratio
 				results <- result{to, reply, err}
 			}()
 			sent++
-			hedge = time.After(hedgeAfter)
+			hedge, pause = time.After(pause), growth*pause
 		}
 		select {
 		case <-hedge:
 		case r := <-results:
 			if r.err == nil {
 				p.answered.Store(r.from)
+				p.answeredAt.Store(new(time.Now()))
 				p.passOver(first, r.from)
 				return r.reply, nil
 			}

@@ -101,6 +101,9 @@ func (q *configQueue) send(ctx context.Context, batch map[shard.ID]shard.Config)
 			take = c.Adopt // The store may since have forgotten them.
 		}
 		for _, config := range stored {
+			if c.Config(config.Shard).Epoch == 0 { // A copy asks for its first config again and again.
+				q.drop(config.Shard)
+			}
 			take(config)
 		}
 	})

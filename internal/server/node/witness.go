@@ -40,6 +40,12 @@ func (l *latest[V]) take() (batch map[shard.ID]V) {
 	return batch
 }
 
+func (l *latest[V]) drop(id shard.ID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.pending, id)
+}
+
 // dropRepeat forgets a request that was repeated while its answer was on the way.
 func dropRepeat[V comparable](l *latest[V], id shard.ID, answered V) {
 	l.mu.Lock()
@@ -170,7 +176,8 @@ func (w *witness) raise(ctx context.Context, batch map[shard.ID]control.Watermar
 	held, _ := w.node.store.RaiseWatermarks(ctx, slices.Collect(maps.Values(batch)))
 	w.node.engine.step(func(c *core.Core) {
 		for _, mark := range held {
-			if asked := batch[mark.Shard]; asked.Position != 0 {
+			// A new primary's read must be a new one, since it asks only once.
+			if asked := batch[mark.Shard]; asked.Position != 0 || c.Config(mark.Shard).Primary() != c.Self() {
 				dropRepeat(w.watermarks, mark.Shard, asked)
 			}
 			c.WatermarkIs(mark.Shard, mark.Point)
