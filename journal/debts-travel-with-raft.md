@@ -36,6 +36,9 @@ The member looks in the history to which it will add the swap. A payment in anot
 
 **5. A late message.** A posted message may arrive after its sender has restarted, so that the next run answers the call. That run is one of the three in step 4. While it checks in, or waits without data, it refuses the call, and the message is dropped.
 
+**6. Members share a restart.** Each used to record its own beside the payment. Now a member names its debt when it checks in, and a promise is to learn that debt. Both the member and those that have promised serve once their own history has paid all that they know.
+That is a restart from after the caller's start, which is all that step 3 needs. It may have been paid while the caller still waited, but then a majority has committed without the caller, which is step 1 of the check-in. A history below level 5 has no payments, so there each still records its own.
+
 ## What it does not cover
 
 - A history in which the store does not yet need feature level 5. The keys are a new stored form, so only the promises hold there. A member of `6e8a7280` has no such path, and counts as one that was told.

@@ -15,7 +15,7 @@ F is a config, A is stored by a swap from F, and B is a rival of A.
 4. **A node that has seen past F does not vouch** while A is hidden. It accuses the store only if it knows of a rival of A, or of a later epoch.
 5. **A node reveals A,** until the next restart, in three cases.
    - It is A's primary, and the listed run has adopted A, or its log has A's first entry.
-   - Its log has A's first entry, and shows it as committed.
+   - Its log has A's first entry, and shows it as committed. Its seats keep that once the log has dropped the entry.
    - Enough nodes have **assented**, which says that they know of no rival. Those are the members of F and of A, every node that an assenting node's intent names, and all of F's witnesses but the few that a large group may always do without. Emptied ones count toward those few. A node whose log reaches the epoch assents only if it can tell that this is A's.
 6. **A control member answers no read of a config, and no swap, while it knows an unpaid [debt](debts-travel-with-raft.md).** It checks before and after the call. A client of an outside etcd reads a tentative config again, once it has examined most members as for a swap.
 
