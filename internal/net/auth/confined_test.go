@@ -153,6 +153,25 @@ func TestAConfinedTokenReachesNoOtherKey(t *testing.T) {
 	}
 	s.checkUntouched(t)
 	checkFeedsAndQuota(t, s)
+	checkFailover(t, s)
+}
+
+// checkFailover expects a confined client to find the new primary, and that to keep a script within the token's keys.
+func checkFailover(t *testing.T, s services) {
+	ctx := t.Context()
+	client, err := cascade.Dial(ctx, strings.Join(s.Addrs(), ","), cascade.Options{Credentials: s.Master.Client("prefix")})
+	must(t, err)
+	defer client.Close()
+	place, err := client.Locate(ctx, client.ShardOf(ownKey))
+	must(t, err)
+	s.Node(place.Primary).Pause()
+	defer s.Node(place.Primary).Resume()
+	_, err = client.Put(ctx, ownKey, nil)
+	must(t, err)
+	written, err := client.Batch(ctx, cascade.CommandOp([]string{"EVAL", callInScript, "1", ownKey, "DEL", otherKey}))
+	if !strings.Contains(fmt.Sprintf("%v %s", err, written.Replies), "NOPERM") {
+		t.Errorf("a script gave %+v, %v", written, err)
+	}
 }
 
 func refuseCallsInRedis(t *testing.T, conn *redis.Conn, calls [][]string) {
