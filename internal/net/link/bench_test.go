@@ -29,7 +29,7 @@ func pace(n, perSecond int, send func()) {
 // BenchmarkLongLink reports each shape's delay beyond the one-way time, over an
 // emulated link. One iteration is a second of traffic, so use -benchtime 60x.
 func BenchmarkLongLink(b *testing.B) {
-	for _, load := range []struct{ bytes, perSecond int }{{5000, 250}, {1500, 110}, {300, 500}, {300, 4000}} {
+	for _, load := range []struct{ bytes, perSecond int }{{5000, 250}, {9000, 125}, {1500, 110}, {300, 500}, {300, 4000}} {
 		for _, rtt := range []float64{62, 215} {
 			for _, loss := range []float64{0, 0.1, 1} {
 				for _, sh := range []shape{{1, 1, 1, 0}, {8, 1, 1, 0}, {4, 2, 2, 0}, {8, 2, 2, 0}, {4, 3, 3, 0}, {6, 3, 2, 0}} {

@@ -118,7 +118,7 @@ func (b *bundle) offer(p []byte) (int, []*Conn, error) {
 		return 0, b.out.stripe(stripe), nil
 	}
 	p = p[:min(len(p), chunkBytes)]
-	b.out.send(p)
+	b.out.send(p, awaited)
 	return len(p), nil, nil
 }
 

@@ -134,7 +134,7 @@ func TestAbandonedAndOlderSessionsDisturbNothing(t *testing.T) {
 	d.hello.Lane, d.hello.Mesh = wire.Live, a.id
 	old, err := dialSession(t.Context(), d, n.tuning.near)
 	must(t, err)
-	old.send([]byte("stale"))
+	old.send([]byte("stale"), awaited)
 	old.close()
 	expectNone(t, b.downs)
 	exchange(t, a, b, wire.Live)

@@ -1,6 +1,10 @@
 package link
 
-import "time"
+import (
+	"time"
+
+	"github.com/cascade-kv/cascade/internal/wire"
+)
 
 // narrow is a Live lane to another region that has only its first few connections. Most
 // never need more: during a failover every follower asks the members for an offer, and
@@ -25,7 +29,8 @@ func (n *narrow) busy(frame []byte) bool {
 // transmit sends a frame on the session, and starts to widen one that has become busy.
 func (l *outLane) transmit(frame []byte) {
 	s, n := l.session, l.narrow
-	if s.send(frame); n != nil && n.busy(frame) && l.mesh.ctx.Err() == nil {
+	s.send(frame, haste(!wire.TellsOfProgress(frame)))
+	if n != nil && n.busy(frame) && l.mesh.ctx.Err() == nil {
 		l.narrow = nil
 		missing := n.full.size() - s.size()
 		l.mesh.running.Go(func() { l.widen(s, n, missing) })

@@ -159,7 +159,7 @@ func (s *session) nextStripe() (best, least int) {
 	return best, least
 }
 
-func (s *session) send(frame []byte) {
+func (s *session) send(frame []byte, h haste) {
 	best, _ := s.nextStripe()
 	s.turn = (best + 1) % s.stripes
 	var prefix [sequenceBytes]byte
@@ -172,7 +172,7 @@ func (s *session) send(frame []byte) {
 	if s.copies == 1 {
 		_ = conns[0].send(nil, prefix[:], frame) // The connection's reader reports a failure.
 	} else {
-		s.trail.send(conns, prefix[:], frame)
+		s.trail.send(conns, prefix[:], frame, h)
 	}
 }
 

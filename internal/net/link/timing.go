@@ -80,6 +80,8 @@ const (
 	denseGap = 12 * time.Millisecond
 	// trailFor is how long copies wait for a later frame, before they go alone.
 	trailFor = 16 * time.Millisecond
+	// unhurriedTrailFor takes its place for frames that nobody waits for. A standby sends those about 25 ms apart.
+	unhurriedTrailFor = 60 * time.Millisecond
 )
 
 // For session.go.

@@ -9,6 +9,14 @@ import (
 
 const gapWeight = 8
 
+// haste says whether anybody waits for a frame.
+type haste bool
+
+const (
+	awaited   haste = true
+	unhurried haste = false
+)
+
 // trail lets the copies of a dense stream's small frames ride with the frames that
 // follow, each of which takes another connection. So they cost bytes but no packets,
 // and a frame whose first copy is held up is late by one gap.
@@ -29,16 +37,21 @@ type owedFrame struct {
 }
 
 // send puts a frame on each of conns, or else on one connection and owes the rest.
-func (t *trail) send(conns []*Conn, prefix, frame []byte) {
+func (t *trail) send(conns []*Conn, prefix, frame []byte, h haste) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Now()
-	t.gap += (min(now.Sub(t.sentAt), 2*denseGap) - t.gap) / gapWeight
+	sinceLast := now.Sub(t.sentAt)
+	t.gap += (min(sinceLast, 2*denseGap) - t.gap) / gapWeight
 	t.sentAt = now
-	if t.gap < denseGap && len(frame) <= smallFrameBytes {
+	followed, patience := t.gap < denseGap, trailFor
+	if !followed && h == unhurried {
+		followed, patience = sinceLast < unhurriedTrailFor, unhurriedTrailFor
+	}
+	if followed && len(frame) <= smallFrameBytes {
 		if c := t.next(); c.Backlog() == 0 {
 			_ = c.send(t.pay(), prefix, frame) // The connection's reader reports a failure.
-			t.owe(prefix, frame, len(conns)-1)
+			t.owe(prefix, frame, len(conns)-1, patience)
 			return
 		}
 	}
@@ -52,13 +65,13 @@ func (t *trail) next() *Conn {
 	return t.conns[t.turn]
 }
 
-func (t *trail) owe(prefix, frame []byte, copies int) {
+func (t *trail) owe(prefix, frame []byte, copies int, patience time.Duration) {
 	length := binary.BigEndian.AppendUint32(nil, uint32(len(prefix)+len(frame)))
 	t.owed = append(t.owed, owedFrame{framed: slices.Concat(length, prefix, frame), copies: copies})
 	if t.timer == nil {
-		t.timer = time.AfterFunc(trailFor, t.settle)
+		t.timer = time.AfterFunc(patience, t.settle)
 	}
-	t.timer.Reset(trailFor)
+	t.timer.Reset(patience)
 }
 
 // pay returns one copy of each frame that is owed.
