@@ -192,18 +192,20 @@ func (l *lab) cost(ctx context.Context, system costed, r reading, run int) (resu
 	}
 	w := period{from: g.now() + costsWarmUp}
 	w.to = w.from + l.duration(costsDuration)
-	tallies := make([]tally, 1)
-	ask := func(c asker, rng *rand.Rand, due time.Duration, then func()) {
-		counted := w.holds(due)
-		if counted {
-			tallies[0].begin()
-		}
-		c.ask(r.verb, rng, func(err error) {
+	tallies := make([]tally, len(clients)) // One lock for all would hold a generator of many cores to a million reads a second.
+	askInto := func(t *tally) asking {
+		return func(c asker, rng *rand.Rand, due time.Duration, then func()) {
+			counted := w.holds(due)
 			if counted {
-				tallies[0].end(g.now()-due, err)
+				t.begin()
 			}
-			then()
-		})
+			c.ask(r.verb, rng, func(err error) {
+				if counted {
+					t.end(g.now()-due, err)
+				}
+				then()
+			})
+		}
 	}
 	var load sync.WaitGroup
 	var unwritten error
@@ -211,10 +213,10 @@ func (l *lab) cost(ctx context.Context, system costed, r reading, run int) (resu
 		load.Go(func() { unwritten = l.writeBeside(system, r.verb, l.newRand(run, -1), g, w.to) })
 	}
 	if r.rate > 0 {
-		load.Go(func() { askAtRandom(clients, r.rate, l.newRand(run, 0), g, w.to, ask) })
+		load.Go(func() { askAtRandom(clients, r.rate, l.newRand(run, 0), g, w.to, askInto(&tallies[0])) })
 	}
 	for i := 0; r.depth > 0 && i < len(clients); i++ {
-		load.Go(func() { askInBatches(clients[i], r.depth, l.newRand(run, i), g, w.to, ask) })
+		load.Go(func() { askInBatches(clients[i], r.depth, l.newRand(run, i), g, w.to, askInto(&tallies[i])) })
 	}
 	_ = bench.Sleep(ctx, w.from-g.now()) // The load ends by itself.
 	server, others := system.pids(r.way)
