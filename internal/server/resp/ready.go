@@ -12,10 +12,11 @@ import (
 const (
 	// maxReady bounds how long the first connection that the loop has read waits for the last.
 	maxReady = 64
-	// A node takes quick reads in several small turns, which share a ping. Their memory then stays in the
-	// processor's caches. Other turns are larger, since each waits for another node. Each keeps
-	// the memory of its largest use, and a crowd needs hundreds of them at once.
-	smallTurnKeys, largeTurnKeys = 256, 512
+	// A node takes quick reads in several small turns, which share a ping. Their keys and replies then stay in the processor's caches.
+	smallTurnKeys, smallTurnBytes = 256, 128 << 10
+	// Other turns are large, since each waits for another node. Each keeps the memory of its
+	// largest use, and a crowd needs hundreds of them at once. So above crowdedTurnConns they are smaller.
+	largeTurnKeys, crowdedTurnKeys, crowdedTurnConns = 2048, 512, 256
 )
 
 // serveReady takes connections that were parked. What it cannot do at once, it leaves to other goroutines.
@@ -119,14 +120,16 @@ func (t *turn) goOn() {
 
 // admit makes members of the next connections that wait.
 func (t *turn) admit() {
-	for ; t.admitted < len(t.waiting) && len(t.keys) < t.mostKeys(); t.admitted++ {
-		c := t.waiting[t.admitted]
+	for replyBytes := 0; t.admitted < len(t.waiting) && !t.isFull(replyBytes); t.admitted++ {
+		c, keys := t.waiting[t.admitted], len(t.keys)
+		usual := c.held.usual
 		c.takeOutput()
 		if c.view.arrival = t.arrival; !t.hold(c, c.keysToHold()) { // The arrival is after each has taken its age.
 			poll.Go(c.idle.goOn)
 		}
+		replyBytes += usual * (len(t.keys) - keys)
 	}
-	if rest := t.waiting[t.admitted:]; len(rest) > 0 && t.mostKeys() == largeTurnKeys {
+	if rest := t.waiting[t.admitted:]; len(rest) > 0 && t.isLarge() {
 		next := t.server.takeTurn(false)
 		next.waiting = append(next.waiting, rest...)
 		clear(rest)
@@ -135,11 +138,17 @@ func (t *turn) admit() {
 	}
 }
 
-func (t *turn) mostKeys() int {
-	if t.linearizable || t.server.opts.Gateway {
-		return largeTurnKeys
+func (t *turn) isLarge() bool { return t.linearizable || t.server.opts.Gateway }
+
+// isFull takes the size that the members expect of their replies.
+func (t *turn) isFull(replyBytes int) bool {
+	switch {
+	case !t.isLarge():
+		return len(t.keys) >= smallTurnKeys || replyBytes >= smallTurnBytes
+	case t.server.open.Load() > crowdedTurnConns:
+		return len(t.keys) >= crowdedTurnKeys
 	}
-	return smallTurnKeys
+	return len(t.keys) >= largeTurnKeys
 }
 
 // releaseAll lets the members go on by themselves that need more than to have their replies sent.
