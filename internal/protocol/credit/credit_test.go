@@ -300,16 +300,16 @@ func TestALinkThatTakesAFloodForAnOutageGetsNoMoreThanItsShare(t *testing.T) {
 	mistaken := m.links[0]
 	mistaken.backlogUntil = m.now.Add(longestBacklog)
 	var own, all int
-	m.ended = func(w *modelWrite, prompt bool) {
-		if prompt {
+	m.ended = func(w *modelWrite, _ bool) {
+		if w.ticket.Issued() {
 			all++
 		}
-		if prompt && w.link == mistaken {
+		if w.ticket.Issued() && w.link == mistaken {
 			own++
 		}
 	}
-	if m.run(5*capacity, 10); own > 2*all/links {
-		t.Errorf("it had %d of the %d writes that were in time", own, all)
+	if m.run(5*capacity, 10); own > all/links*3/2 {
+		t.Errorf("it sent %d of the %d writes", own, all)
 	}
 }
 
