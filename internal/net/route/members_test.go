@@ -41,3 +41,27 @@ func TestReadsOfALargeGroupWaitForItsFollowersToHaveProofs(t *testing.T) {
 		}
 	})
 }
+
+// The followers have no proof at first, and are slow after that.
+func TestACrowdsReadsLeaveAMemberSoonAfterTheFollowersServe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const staleFor, slowness = 700 * time.Millisecond, 50 * time.Millisecond
+		network := new(memnet.Network)
+		f := newFakeClusterOn(t, smallGroup+3, network.Listen, network.Connect)
+		r := f.dial(t, Options{})
+		for _, n := range f.nodes[3:] {
+			n.behave(refusing(wire.Stale))
+			time.AfterFunc(staleFor, func() {
+				n.behave(func(*wire.Request, *wire.Response) bool { time.Sleep(slowness); return true })
+			})
+		}
+		r.mu.Lock()
+		r.groups[0].reader, r.crowd.until = r.peers["n0"], r.now().Add(time.Hour)
+		r.unlock()
+		for began := time.Now(); must(t, r, get("k")) == "n0"; time.Sleep(10 * time.Millisecond) {
+			if time.Since(began) > crowdedDialGap {
+				t.Fatal("the primary still serves the reads")
+			}
+		}
+	})
+}

@@ -429,10 +429,17 @@ func (r *Router) review(req *wire.Request, now shard.Instant) {
 		g.spurned = nil
 		best = r.challenger(g, now)
 	}
-	if best == nil || (g.reader.failed(now) || r.crowded(now)) && !r.mayReadFrom(g, best, now) {
+	if best != nil && (g.reader.failed(now) || r.crowded(now)) && !r.mayReadFrom(g, best, now) {
+		best = r.secondChance(g, now)
+	}
+	if best == nil {
 		return
 	}
-	r.askWithin(req, best, patience(best, req.Verb, req.MaxAge), now, func(result *Result) {
+	within := patience(best, req.Verb, req.MaxAge)
+	if r.relieves(best, g.reader, now) { // On full machines no follower is prompt, least of all with a handshake.
+		within += failedAfter
+	}
+	r.askWithin(req, best, within, now, func(result *Result) {
 		switch now := r.now(); {
 		case result.Err != nil:
 			best.passes, best.shunnedUntil, g.spurned = 0, now.Add(shunFor), append(g.spurned, best)
@@ -441,6 +448,21 @@ func (r *Router) review(req *wire.Request, now shard.Instant) {
 			g.nextReview = now
 		}
 	})
+}
+
+// relieves reports that p would take reads off a member, which needs its time for writes.
+func (r *Router) relieves(p, reader *peer, now shard.Instant) bool {
+	return r.reluctance(reader, now)&^r.reluctance(p, now)&member != 0
+}
+
+// secondChance returns a follower that has failed a review, needs no dial and would relieve a member, or nil.
+func (r *Router) secondChance(g *group, now shard.Instant) *peer {
+	for _, p := range g.spurned {
+		if p.conn != nil && now >= p.shunnedUntil && r.relieves(p, g.reader, now) {
+			return p
+		}
+	}
+	return nil
 }
 
 // passed notes that p has served a spare read, and reports whether that has made it the reader. A node that
