@@ -59,6 +59,14 @@ func (g *group) longestPass() int {
 	return maxFollowerTries
 }
 
+// readFrom makes p the reader. The pacer goes with the stream, since what it has learned is about the callers.
+func (g *group) readFrom(p *peer) {
+	if last := g.reader; last != nil && last.conn != nil && p.conn != nil {
+		p.conn.pacer = last.conn.pacer
+	}
+	g.reader = p
+}
+
 func (r *Router) groupOf(id shard.ID) *group { return r.groups[r.Layout().Homes[id].Group] }
 
 // Reasons not to read from a node. Each outweighs all those above it.
@@ -408,7 +416,7 @@ func (r *Router) readServed(c *call, p *peer, now shard.Instant) {
 			g.nextReview = now // The rest of the zone may be well.
 		}
 		g.reader.shunnedUntil = now.Add(shunFor)
-		g.reader = p
+		g.readFrom(p)
 	}
 	if g.drought.since != 0 {
 		r.endDrought(g, p, now)
@@ -424,6 +432,7 @@ func (r *Router) review(req *wire.Request, now shard.Instant) {
 		return
 	}
 	g.nextReview = now.Add(reviewEvery)
+	r.keepWayOutOfZone(g, req, now)
 	best := r.challenger(g, now)
 	if best == nil && len(g.spurned) > 0 {
 		g.spurned = nil
@@ -465,6 +474,21 @@ func (r *Router) secondChance(g *group, now shard.Instant) *peer {
 	return nil
 }
 
+// keepWayOutOfZone keeps a connection to the follower that a read would try next, if that is in another zone. A zone's
+// loss usually takes a member too, and the first read on a new connection would then wait for the sync set's repair (R4).
+func (r *Router) keepWayOutOfZone(g *group, req *wire.Request, now shard.Instant) {
+	if r.opts.Zone == "" || g.reader.gateway || r.crowded(now) {
+		return
+	}
+	p := r.choose(g, []attempt{{peer: g.reader}}, now)
+	if p == nil || p.Region != g.reader.Region || p.Zone == g.reader.Zone || r.reluctance(p, now) > 0 {
+		return
+	}
+	if unused := p.conn == nil || now.Sub(p.triedAt) > spareIdle/2; unused && r.mayDial(p, now) {
+		r.askWithin(req, p, maxSilence, now, func(*Result) {})
+	}
+}
+
 // passed notes that p has served a spare read, and reports whether that has made it the reader. A node that
 // has failed lately may be catching up shard by shard, so it must serve a run of them.
 func (g *group) passed(p *peer, now shard.Instant) bool {
@@ -472,7 +496,8 @@ func (g *group) passed(p *peer, now shard.Instant) bool {
 	if p.passes < probationPasses && p.shunnedUntil != 0 && now.Sub(p.shunnedUntil) <= probationFor {
 		return false
 	}
-	g.reader, p.passes, p.refusesSince = p, 0, 0
+	g.readFrom(p)
+	p.passes, p.refusesSince = 0, 0
 	return true
 }
 

@@ -109,9 +109,6 @@ func (r *Router) nextInTurn(g *group, now shard.Instant) *peer {
 
 // handOver begins the turn of a new reader. That becomes the first of its equals, so no review takes the stream back.
 func (g *group) handOver(last *peer, now shard.Instant) {
-	if last.conn != nil && g.reader.conn != nil {
-		g.reader.conn.pacer = last.conn.pacer // What it has learned is about the callers.
-	}
 	g.feeder = cmp.Or(g.feeder, last) // Another node would have to be told all of a listener's channels.
 	equals, place := g.equals()
 	copy(equals, slices.Concat(equals[place:], equals[:place]))

@@ -5,6 +5,7 @@
 package route
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -66,4 +67,23 @@ func offering(r *Router) bool {
 	r.mu.Lock()
 	defer r.unlock()
 	return r.groups[0].turn.offering
+}
+
+func TestTheFirstReadsAfterAZonesLossNeedNoNewConnection(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newRegion(t, 9)
+		routers := f.dialMany(t, 1, Options{Zone: "z1"})
+		offer(t, routers, time.Second, 3*spareIdle)
+		open := routers[0].connected()
+		if len(open) != 2 {
+			t.Errorf("a thin client is connected to %v", open)
+		}
+		for _, n := range f.followersIn("z1") {
+			n.behave(silent)
+		}
+		if by := must(t, routers[0], get("k")); !slices.Contains(open, by) {
+			t.Errorf("%s served the read, and connections were open to %v", by, open)
+		}
+	})
 }

@@ -28,8 +28,8 @@ func (t *Trip) Observe(taken time.Duration) {
 // Usual returns the estimate, which is at most mostFrameGap.
 func (t *Trip) Usual() time.Duration { return t.usual }
 
-// Dear reports that trips are slow enough for Pacer.Dear.
-func (t *Trip) Dear() bool { return t.FrameGap(1) == mostFrameGap }
+// Dear reports that trips are slow enough, or a sender's streams many enough, for Pacer.Dear.
+func (t *Trip) Dear(streams int) bool { return t.FrameGap(streams) == mostFrameGap }
 
 // FrameGap returns the time to leave between frames of reads, while they are held. It grows with the
 // number of the sender's busy streams, since all their frames take the same processors.
