@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,7 @@ const (
 	largeInboxRows = 2000
 	largeInboxOdds = 1000 // One user in so many.
 	rowDigits      = 8
+	usersPerBatch  = batchBytes / (4 << 10) // A user's rows have about 4 KiB.
 
 	minMultiGet = 2
 	maxMultiGet = 100
@@ -108,8 +110,23 @@ func profileBytes(rng *rand.Rand) int {
 // countDigest keeps a count of zero apart from an absent key.
 func countDigest(count uint64) digest { return digest(count + 1) }
 
+// seedOrder returns the users in runs that share a shard, so that the preload's batches are full however many
+// shards there are. The runs are shuffled, or all generators would fill the same group at once.
+func (m *murmur) seedOrder(rng *rand.Rand) []int {
+	byShard := make([][]int, len(m.checker.shards))
+	for user, r := range m.residents {
+		byShard[r.shard] = append(byShard[r.shard], user)
+	}
+	var runs [][]int
+	for _, users := range byShard {
+		runs = slices.AppendSeq(runs, slices.Chunk(users, usersPerBatch))
+	}
+	rng.Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
+	return slices.Concat(runs...)
+}
+
 func (m *murmur) seed(rng *rand.Rand, yield func(seedRow) bool) {
-	for user := range m.inboxes {
+	for _, user := range m.seedOrder(rng) {
 		counter := seedRow{item: item{slot: slotOf(user, unread)}, value: []byte("0"), digest: countDigest(0)}
 		m.name(&counter.item)
 		if !yield(counter) ||

@@ -85,6 +85,29 @@ func TestPartsThatOutnumberTheGroupsDivideTheNodes(t *testing.T) {
 	}
 }
 
+func TestAPartOfAFleetStoresItsUsersInFullBatches(t *testing.T) {
+	const users, roundSize = 6000, 1 << 20
+	own, err := Share{Region: "r0", Part: 1, Parts: 40}.scope(fleetOf(t, 3000, 1024), true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := &Load{scope: own, workload: newMurmur(Options{Keys: users}, own), samples: make([]item, own.layout.Shards())}
+	batches, profiles := 0, map[slot]bool{}
+	for round := range l.rounds(roundSize) {
+		for _, b := range round {
+			batches += min(len(b.rows), 1)
+			for _, row := range b.rows {
+				if row.opaque && row.slot.field() == profile {
+					profiles[row.slot] = true
+				}
+			}
+		}
+	}
+	if len(profiles) != users || batches > users/5 {
+		t.Errorf("%d of %d users took %d batches", len(profiles), users, batches)
+	}
+}
+
 const stageLength = 800 * time.Millisecond
 
 // runParts runs a generator in each of the fake cluster's two regions, and returns their files.
