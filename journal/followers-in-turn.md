@@ -39,7 +39,18 @@ A frame gap of 0.9 ms holds about one read for each of 47 groups at 62,500 reads
 | Both | 12 |
 
 Measured with both, a read took 0.161, 0.144 and 0.099 packets. The aim was 0.15, so one run missed. The floor is about 0.09. The rest is probably time in which a stall had ended the pacer's hold, since the machine was nearly full.
-Treating frames as dear whenever the gap is 3 ms might close that, and was not tried. The old build could not hold that load: it was 1.2 s behind, and took 0.21 packets while it caught up.
+The old build could not hold that load: it was 1.2 s behind, and took 0.21 packets while it caught up.
+
+In virtual time, one router with 16 groups and 62,500 reads a second showed two causes. Each stall lasts 30 ms, and comes about ten times a second.
+
+| Frames a read | No stalls | The gateway stalls | Its followers do |
+|---|---|---|---|
+| Before | 0.094 | 0.14 to 0.15 | |
+| Frames count as dear whenever the gap is 3 ms, so a stall does not end the hold | 0.094 | 0.077 | 0.12 to 0.13 |
+| Also, the pacer moves with the stream when a hedge moves it | | 0.076 | 0.11 |
+
+Real processes could not confirm the first change. On 47 groups with TLS, three runs took 0.174 to 0.182 packets, and the older build 0.172 and 0.184, with a third run that fell 9 s behind.
+The host took much of that machine's time, so read p99 was 0.2 to 2 s, and hedges are never held. Followers had 0.72 to 1.62, 0.73 to 1.27 and 0.76 to 1.41 times the mean. So both aims are still missed on such a machine. The second change came after those runs.
 
 The first two attempts to measure this failed, and say nothing of frames. The generator fell seconds behind, and a backlog fills frames by itself: the old build then showed 0.13 to 0.15.
 
@@ -60,4 +71,6 @@ A client ranks its zone's followers first. If it only left contended hosts, the 
 A read's second attempt goes to another zone, since a lost zone can have more followers than one pass tries. A review follows at once, so a slow read does not keep a client away from home.
 
 With 12 nodes in three zones, all calm reads stayed in their zone, both directly and through gateways. In 14 losses of a zone no read failed. But in some of those, a direct client's reads took as long as the write gap, up to 3 s.
-The likely cause is that the first read on a new connection needs a proof from the primary, which was in the lost zone. A standing connection to another zone would end that. It was left out, since a zone's clients are usually lost with it.
+The first read on a new connection needs a round, and a zone's loss stops those until its member is replaced. So a client with a zone now keeps one connection to the follower that it would try next, with a spare read every 23 s.
+With 60 direct clients, read p99.9 during a loss was 1.15 s at the median of six. Afterwards the slowest read took under 0.5 s in seven losses of nine, and 2.5 and 3.8 s in the others.
+Those two were not traced. The losses came seconds apart, so some clients may not yet have had their connection back. A read that must show a write whose commit only lost nodes knew also has to wait.

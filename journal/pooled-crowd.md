@@ -21,6 +21,18 @@ Bypassing the router might reach the aim, but would no longer test the client.
 
 With the third row's changes, two generators on four groups took 17.8, 18.0 and 16.5 µs. Nine on 47 groups, with 562,500 reads a second, took 14.6 µs, but filled the machine: read p99 was 225 ms.
 
+A later look found no large part to remove. Generator and gateway had two processors of a shared machine, with 62,500 reads a second.
+
+| Load | µs a read | The gateway's part |
+|---|---|---|
+| Four groups in eight streams, while the machine was quiet | 8.3 | 1.0 |
+| 16 groups in 16 streams, as at full size, while it was busy | 15.2 to 16.5 in six runs | 1.4 to 1.9 |
+| The same with `--pooled 0.998` | 13.2 | 0.6 |
+| The same with the heap on huge pages, which was not kept | 14.6, 14.9 | 1.6, 1.7 |
+| 47 groups, three generators of 80 streams each, on five processors of another machine whose host took much | 22, 22 | 1.4, 1.6 |
+
+System calls are 23% of the profile, and no other function has 4%. So the cost goes by the frames, and by what the neighbours do to the caches.
+
 Stand-ins share a session on top of each client's own, as a gateway does, so their reads wait where a gateway's would. They merge no reads: a generator has few users, whose hottest would be far hotter than a real site's.
 
 ## What failed
@@ -34,3 +46,6 @@ Stand-ins share a session on top of each client's own, as a gateway does, so the
 The fixed pace kept generators from filling the long links together. A window does that too, and costs no time where there is room: 4 MB a group may be on its way, and the slowest copy may be 16 MB behind.
 The check for other programs' keys no longer waits for the primary. Six generators stored 60,000 users on 63 nodes in six emulated regions in 39 to 56 s, in one run on those 32 processors. The old pace needs 125 s.
 Larger rounds were not tried. Every row goes to 63 copies, which by estimate kept about half of the machine busy.
+
+At full size a generator has 1,400 shards and rounds of 1.7 MB, so in the users' own order nearly each took a batch of her own: 18,430 for 20,367 users. In shuffled runs of 16 that share a shard, they take 1,949.
+The 50 rounds do not depend on the number of groups. On 16 groups of four nodes, 20,000 users took 4 to 5 s either way, and the preload of 47 full groups has not been run.

@@ -72,6 +72,22 @@ The calm run kept no logs, so it is not known whether a burst of stolen time mar
 | Marks add up. | A mark ends a calm minute later, and past a quarter of a region only a seat or starvation adds one. Changes that move no seat are gathered for 10 s. |
 | A sweep of 3,000 nodes takes 30 s. | The planner asks the primaries every second, and a suspect host's nodes too. Asking every member would have tripled its connections. |
 
+## What stays on the starved machine
+
+Four of those ten runs passed twice the calm p99, so the guess was that some role stayed. Three smaller runs looked: 21 nodes on three single processors, with 3,000 writes and 35,000 reads a second, and six spinners.
+After the move, none had a member, a parent or a forwarder on the starved processor. Its followers had only their feed, and the reads of the bench's clients that name them.
+
+| Run | The other two processors were idle | Stolen | Write p99 beyond the trips |
+|---|---|---|---|
+| Calm | 9 and 13% | None | 46 ms |
+| Spinners | 4 and 12% | None | 69 ms |
+| Spinners | 2 and 8% | 13% | 155 ms |
+| Spinners | 2 and 4% | 18% | 269 ms |
+
+So the tail follows how full the other machines get, once they have all three members and the crowd's reads. No placing gives a third of the processors back to a group that was 90% busy. Both near members also shared a processor, since each node of this test claims a host of its own.
+
+Sparing the followers beside a primary was considered, and not built. On the rig they took 0.15 and 0.18 cores, where the primary took 0.37 and its machine's tunnel 0.44. Only a part of that is reads. To keep every follower above 0.7 of the mean would save under 0.1 cores of two.
+
 ## Wrong guesses
 
 A new mark makes each client rank its followers afresh. One that was offering a follower its turn at that moment went on with the old order, and panicked.
