@@ -41,4 +41,4 @@ So the code shrank only a little.
 
 ## The price
 
-A member that a quota holds to a fifth of a processor or more keeps its seat, unless its state falls behind. So does one whose machine is filled by other Cascade nodes. `cascade status` warns of the second.
+A slow disk now costs its seat after 1.4 to 1.5 s, where it took 1.2 to 1.3. A member that a quota holds to a fifth of a processor or more keeps its seat, unless its state falls behind. So does one whose machine is filled by other Cascade nodes. `cascade status` warns of the second.

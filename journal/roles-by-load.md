@@ -74,7 +74,7 @@ The calm run kept no logs, so it is not known whether a burst of stolen time mar
 
 ## What stays on the starved machine
 
-Four of those ten runs passed twice the calm p99, so the guess was that some role stayed. Three smaller runs looked: 21 nodes on three single processors, with 3,000 writes and 35,000 reads a second, and six spinners.
+In four of those ten runs p99 was over twice its calm value, so the guess was that some role stayed. Three smaller runs looked: 21 nodes on three single processors, with 3,000 writes and 35,000 reads a second, and six spinners.
 After the move, none had a member, a parent or a forwarder on the starved processor. Its followers had only their feed, and the reads of the bench's clients that name them.
 
 | Run | The other two processors were idle | Stolen | Write p99 beyond the trips |
