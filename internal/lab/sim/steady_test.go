@@ -58,6 +58,25 @@ func TestCopiesThatFollowABusyPrimaryGetFewTicks(t *testing.T) {
 	}
 }
 
+func TestAStandbyTellsOfFewShardsAndStillCoversAStalledParent(t *testing.T) {
+	c, id := steadyStory(t)
+	f3 := c.byID["f3"]
+	heard := func() uint64 { return f3.process.core.Heard().Messages }
+	before := heard()
+	c.writeEveryShard(time.Second)
+	const feeds, proofs, positions = 20 * steadyShards, 10 * steadyShards, 20 * steadyShards
+	if got := heard() - before; got >= feeds+proofs+positions {
+		t.Errorf("a follower got %d messages in a second", got)
+	}
+	c.byID[f3.status(id).Parent].pause()
+	c.writeEveryShard(200 * time.Millisecond)
+	for id := range shard.ID(steadyShards) {
+		if f3.status(id).Committed != c.truths[id].head.point {
+			t.Fatal(c.describe(id))
+		}
+	}
+}
+
 func TestASteadyCopyNoticesThatItsOwnFeedHasEnded(t *testing.T) {
 	c, id := steadyStory(t)
 	parent := c.byID[c.byID["f3"].status(id).Parent]

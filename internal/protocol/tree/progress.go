@@ -10,6 +10,9 @@ import (
 
 // A standby tells its watchers how far it has come, and sends them no entries (T8).
 
+// progressShards is how many shards it tells of at a time, between the frames that have all.
+const progressShards = 16
+
 func (b *Branch) onStandby(from *peer.Peer, m *wire.Standby) {
 	b.copy.Inform(from, wire.Control, m.Known)
 	if b.outdated(from, m.Ticket) {
@@ -29,7 +32,7 @@ func (b *Branch) outdated(from *peer.Peer, ticket wire.Ticket) bool {
 	return slices.ContainsFunc(b.children, later) || slices.ContainsFunc(b.watchers, later)
 }
 
-// tellProgress sends each watcher one frame for all shards. It needs no timer, since a
+// tellProgress sends each watcher one frame for many shards. It needs no timer, since a
 // node that has entries to tell of is awake.
 func (n *Node) tellProgress() {
 	now := n.host.Now
@@ -39,17 +42,34 @@ func (n *Node) tellProgress() {
 	// Whole intervals of the node's clock keep the quiet shards in the same frames.
 	all := now/shard.Instant(quietEvery) != n.toldAt/shard.Instant(quietEvery)
 	n.toldAt, n.watched = now, false
-	for _, b := range n.branches {
-		for _, w := range b.watchers {
-			n.watched = true
-			committed, dated := b.copy.Committed().Position, all || w.proven == 0
-			if (dated || w.sent < committed) && w.peer.Backlog(wire.Live) < liveBacklog {
-				w.sent, n.progress = committed, wire.Progress{Ticket: w.ticket, Committed: committed}
-				if dated {
-					w.proven, n.progress.Proven = b.copy.Proven(), b.copy.Proven()
-				}
-				w.peer.Send(wire.Live, b.copy.ID, &n.progress)
-			}
+	// A parent's fault is seldom one shard's, so a few shards show it. They take turns.
+	told := 0
+	for range n.branches {
+		n.toldLast = (n.toldLast + 1) % len(n.branches)
+		b := n.branches[n.toldLast]
+		n.watched = n.watched || len(b.watchers) > 0
+		if b.tellWatchers(all) {
+			told++
+		}
+		if told == progressShards && !all {
+			return
 		}
 	}
+}
+
+// tellWatchers reports whether it had anything to tell.
+func (b *Branch) tellWatchers(evenIfQuiet bool) (told bool) {
+	progress := &b.node.progress
+	for _, w := range b.watchers {
+		committed, dated := b.copy.Committed().Position, evenIfQuiet || w.proven == 0
+		if (dated || w.sent < committed) && w.peer.Backlog(wire.Live) < liveBacklog {
+			w.sent, *progress = committed, wire.Progress{Ticket: w.ticket, Committed: committed}
+			if dated {
+				w.proven, progress.Proven = b.copy.Proven(), b.copy.Proven()
+			}
+			w.peer.Send(wire.Live, b.copy.ID, progress)
+			told = true
+		}
+	}
+	return told
 }
