@@ -17,7 +17,7 @@ Only the last of these was built.
 | Option | Why not |
 |---|---|
 | A watch for each channel | 100,000 channels would be 125,000 requests a second while idle. |
-| All of a shard's messages, filtered by the hub | Every gateway would get every message of the cluster, and any token would learn every tag. Pattern subscriptions are refused for the same reasons. |
+| All of a shard's messages, filtered by the hub | Every gateway would get every message of the cluster, and any token would learn every tag. [Patterns](patterns.md) came later, with a right of their own. |
 | All channels in each request | With 100,000 channels in 16 shards, each message would cost a request of 60 KB. |
 | A stream that the node pushes | It needs its own failover, flow control and choice of copy, which the router already has for reads. |
 | **The node remembers a numbered set of hashes, and requests carry changes** | Chosen. The set is only a cache: a node that lacks it says so, and gets all of it. A message took 2.0 ms with one channel, and 2.1 ms with 100,000. |

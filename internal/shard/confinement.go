@@ -22,8 +22,12 @@ func (c *Confinement) HasKey(key []byte) bool {
 	return c == nil || DatabaseOf(key) == c.Database && hasPrefix(NameOf(key), c.Prefix) && !Reserved(key)
 }
 
-// HasChannel reports that a channel is within c.
+// HasChannel reports that a channel is within c. One that announces expiries is if its keys are.
 func (c *Confinement) HasChannel(name []byte) bool {
+	if database, rest, ofKey, is := cutEvent(name); is && c != nil {
+		key, ok := database.Store(rest)
+		return c.HasDatabase(database) || ofKey && ok && c.HasKey(key)
+	}
 	return c == nil || c.Channels != nil && hasPrefix(name, *c.Channels)
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"iter"
 
 	"github.com/zeebo/xxh3"
@@ -24,6 +25,8 @@ type Channel struct {
 	Name string
 	// Sharded marks the channels of SPUBLISH, which Redis keeps apart from those of PUBLISH.
 	Sharded bool
+	// Pattern makes Name stand for all the channels of PUBLISH that it matches. Only a subscription has such a one.
+	Pattern bool
 }
 
 // ChannelHash stands for a channel's name on the wire. Whoever gets a message still compares the name.
@@ -40,7 +43,7 @@ type Message struct {
 }
 
 // Hash is that of the message's Channel.
-func (m Message) Hash() ChannelHash { return ChannelHash(xxh3.Hash(m.Channel)) }
+func (m Message) Hash() ChannelHash { return HashOf(m.Channel) }
 
 // Op returns the op that publishes m.
 func (m Message) Op() Op {
@@ -75,4 +78,18 @@ func (e Entry) Messages() iter.Seq[Message] {
 			}
 		}
 	}
+}
+
+// HashOf returns what stands for a channel, a key or a tag on the wire.
+func HashOf(name []byte) ChannelHash { return ChannelHash(xxh3.Hash(name)) }
+
+// Reaches reports that an effect on a key or a tag may change a stored key that starts with a prefix, in that prefix's database.
+func (e Effect) Reaches(prefix []byte) bool {
+	if e.Kind != DeleteTag {
+		return bytes.HasPrefix(e.Key, prefix) && (InDatabase(prefix) || !InDatabase(e.Key) && !Reserved(e.Key))
+	}
+	if tag := Tag(prefix); tag != nil {
+		return bytes.Equal(tag, e.Key)
+	}
+	return DatabaseOfTag(e.Key) == 0
 }

@@ -28,6 +28,12 @@ func (r *Request) Check(shards int) *Refusal {
 		return r.checkWrite(shards)
 	case List:
 		return r.checkListing(shards)
+	case ListenWidely, ListenChanges:
+		if r.Interest.PrefixBytes() > MaxPrefixBytes {
+			return Refuse(TooLarge, "a listener's prefixes may have %d bytes in one shard", MaxPrefixBytes)
+		}
+	case CountListeners:
+		return checkCount(len(r.Interest.Add))
 	case Renew:
 		if !r.Generation.Renewed() || r.Generation > shard.MaxGeneration {
 			return Refuse(Invalid, "a restore cannot start generation %d", r.Generation)

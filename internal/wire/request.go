@@ -160,8 +160,10 @@ func (r *Request) walk(c *codec) {
 		c.write(&r.Write)
 	case List:
 		c.listing(detail(c, &r.Listing))
-	case Listen, ListenKeys:
+	case Listen, ListenKeys, CountListeners:
 		c.interest(detail(c, &r.Interest))
+	case ListenWidely, ListenChanges:
+		c.wideInterest(detail(c, &r.Interest))
 	case Measure, HandOver:
 		number(c, &r.Since)
 	case Revise, ReviseAfresh:

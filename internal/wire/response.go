@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -55,11 +56,13 @@ type Response struct {
 	Config   shard.Config // Also comes with any refusal, if the node knows one.
 	Document []byte
 	Count    int
-	Clock    shard.Instant
-	Wall     shard.WallTime
-	Outlook  Outlook
-	Credits  Credits
-	Via      shard.NodeID // Comes with CutOff: a follower that has just heard from the primary, or empty.
+	// Age, unless it is zero, says that Position is past all that had committed so long before the request arrived.
+	Age     time.Duration
+	Clock   shard.Instant
+	Wall    shard.WallTime
+	Outlook Outlook
+	Credits Credits
+	Via     shard.NodeID // Comes with CutOff: a follower that has just heard from the primary, or empty.
 	// Uncommitted comes with Behind. The copy has proved that the position had not
 	// committed when the read arrived, so no other copy need be asked.
 	Uncommitted bool
@@ -164,8 +167,11 @@ func (r *Response) walk(c *codec) {
 			number(c, &r.Parts[i].Position)
 			c.bytes((*[]byte)(&r.Parts[i].Outcome))
 		}
-	case Follow, Listen, ListenKeys, Trace:
+	case Follow, ListenWidely, Listen, ListenKeys, Trace:
 		c.entries(&r.Entries)
+	case ListenChanges:
+		c.entries(&r.Entries)
+		number(c, &r.Age)
 	case List:
 		c.listed(r)
 	case HandOver:
@@ -181,7 +187,7 @@ func (r *Response) walk(c *codec) {
 		c.config(&r.Config)
 	case Locate:
 		c.config(&r.Config)
-	case Describe, Inspect, Examine, Measure, Revise, Weigh, Holdouts, AdoptHomes, ReviseAfresh, WeighGroup:
+	case Describe, CountListeners, Inspect, Examine, Measure, Revise, Weigh, Holdouts, AdoptHomes, ReviseAfresh, WeighGroup:
 		c.bytes(&r.Document)
 	default:
 		c.fail()

@@ -110,6 +110,11 @@ func TestACutMessageIsMalformed(t *testing.T) {
 func everyRequest() []Request {
 	all := filled[Request]()
 	all.Write.StartBy = 0 // It is not sent.
+	for i := range all.Interest.Audiences {
+		all.Interest.Audiences[i].Patterns = 0 // Nor is this.
+	}
+	narrow := new(*all.Interest)
+	narrow.Audiences, narrow.Prefixes, narrow.Until = nil, nil, 0
 	requests := []Request{
 		{Verb: Get, After: all.After, MaxAge: all.MaxAge, Keys: all.Keys},
 		{Verb: Scan, After: all.After, MaxAge: all.MaxAge, Range: all.Range},
@@ -119,7 +124,8 @@ func everyRequest() []Request {
 		{Verb: Renew, Generation: all.Generation}, {Verb: Reach}, {Verb: AdoptHomes, Homes: all.Homes}, {Verb: ReviseAfresh, Version: all.Version},
 		{Verb: Cut, Keys: all.Keys}, {Verb: Trace, After: all.After, MaxAge: all.MaxAge, Keys: all.Keys, Values: true},
 		{Verb: List, After: all.After, MaxAge: all.MaxAge, Listing: all.Listing},
-		{Verb: Listen, After: all.After, MaxAge: all.MaxAge, Interest: all.Interest},
+		{Verb: Listen, After: all.After, MaxAge: all.MaxAge, Interest: narrow}, {Verb: CountListeners, Interest: narrow},
+		{Verb: ListenWidely, After: all.After, MaxAge: all.MaxAge, Interest: all.Interest}, {Verb: ListenChanges, Interest: all.Interest},
 	}
 	for i := range requests {
 		requests[i].Call, requests[i].Shard = all.Call, all.Shard
@@ -137,6 +143,7 @@ func everyResponse() []Response {
 		{Verb: Get, Rows: keyless}, {Verb: Scan, Rows: all.Rows}, {Verb: Change, Outcome: all.Outcome, Parts: all.Parts},
 		{Verb: Follow, Entries: all.Entries}, {Verb: Locate, Config: all.Config}, {Verb: Describe, Document: all.Document},
 		{Verb: Change, Refusal: *Refuse(Unavailable, "not here"), Config: all.Config}, {Verb: Reach, Outlook: all.Outlook, Via: all.Via, Config: all.Config},
+		{Verb: ListenWidely, Entries: all.Entries}, {Verb: ListenChanges, Entries: all.Entries, Age: all.Age}, {Verb: CountListeners, Document: all.Document},
 		{Verb: Listen, Entries: all.Entries}, {Verb: Trace, Entries: all.Entries}, {Verb: List, Rows: []shard.Row{{Key: []byte("k"), ExpiresAt: 1}}, Count: all.Count, Document: all.Document},
 	}
 	for i := range responses {

@@ -208,6 +208,7 @@ func tryOtherCommands(t *testing.T, s services, addr string, token confinedToken
 	refused := []string{
 		"SELECT 3", "PUBLISH other 1", "SPUBLISH other 1", "SUBSCRIBE own:a other", "SSUBSCRIBE other", "PSUBSCRIBE *", "SCRIPT FLUSH",
 		"CS.CHANGES SHARD 0 AFTER 0", "CS.CHANGES DB 3 AFTER 0", "EVAL S 1 own:{t} PUBLISH other:{t} 1", "CLIENT TRACKING ON BCAST",
+		"CLIENT TRACKING ON BCAST PREFIX other:{t}", "PSUBSCRIBE other:{t}*", "PUBSUB NUMSUB other", "SUBSCRIBE __keyevent@3__:expired", "PSUBSCRIBE __keyspace@3__:*",
 	}
 	if token.others == token.database {
 		refused = append(refused,

@@ -45,6 +45,9 @@ func (r *Rights) Denial(req *wire.Request) *wire.Refusal {
 			return wire.ErrAllKeys
 		}
 	default:
+		if req.IsWide() && !r.ReadsShards() {
+			return wire.ErrWide
+		}
 	}
 	if r.Access < least {
 		return wire.Refuse(wire.NoPerm, "this token is %s", r.Access)

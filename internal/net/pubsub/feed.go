@@ -21,16 +21,16 @@ type feed struct {
 	shard shard.ID
 	stop  context.CancelFunc
 
-	audiences map[shard.Channel][]listener
-	hashes    map[shard.ChannelHash]int      // How many of those channels have each.
-	changed   map[shard.ChannelHash]struct{} // Since the last request.
-	untaken   map[shard.ChannelHash]struct{} // Those that changed in the requests since the last answer.
-	id        wire.ListenerID
-	version   wire.InterestVersion
+	audiences   map[shard.Channel][]listener
+	patterns    []pattern // Those among the audiences.
+	prefixBytes int
+	interest    Interest
+	untaken     Hashes // Those that changed in the requests since the last answer.
+	wide        bool   // The last request was a wire.ListenWidely.
 
 	after     shard.Position
 	pace      pace
-	asking    chan struct{}      // Closed when the next request is made, or the feed stops. Nil unless somebody waits.
+	asking    chan struct{}      // Closed by the next request, or when the feed stops. Nil unless somebody waits.
 	interrupt context.CancelFunc // Nil unless the open request may be waiting for a message.
 }
 
@@ -44,18 +44,18 @@ type listener struct {
 func (h *Hub) feedOf(id shard.ID, after shard.Position) *feed {
 	if h.feeds[id] == nil {
 		ctx, stop := context.WithCancel(context.Background())
-		h.feeds[id] = &feed{
-			hub: h, shard: id, stop: stop, after: after, id: wire.ListenerID(rand.Uint64() | 1),
-			audiences: map[shard.Channel][]listener{}, hashes: map[shard.ChannelHash]int{}, changed: map[shard.ChannelHash]struct{}{},
-		}
+		h.feeds[id] = &feed{hub: h, shard: id, stop: stop, after: after, audiences: map[shard.Channel][]listener{}, interest: NewInterest()}
 		go h.feeds[id].run(ctx)
 	}
 	return h.feeds[id]
 }
 
 func (f *feed) add(c shard.Channel, l listener) {
-	if f.audiences[c] = append(f.audiences[c], l); len(f.audiences[c]) == 1 {
-		f.count(c.Hash(), +1)
+	f.audiences[c] = append(f.audiences[c], l)
+	if !c.Pattern {
+		f.count(c, +1)
+	} else if len(f.audiences[c]) == 1 {
+		f.addPattern(c)
 	}
 }
 
@@ -63,25 +63,49 @@ func (f *feed) add(c shard.Channel, l listener) {
 func (f *feed) remove(c shard.Channel, s *Subscription) {
 	if f.audiences[c] = slices.DeleteFunc(f.audiences[c], func(l listener) bool { return l.Subscription == s }); len(f.audiences[c]) == 0 {
 		delete(f.audiences, c)
-		f.count(c.Hash(), -1)
+	}
+	if !c.Pattern {
+		f.count(c, -1)
+	} else if f.audiences[c] == nil {
+		f.removePattern(c)
+	}
+	if f.wide && f.interrupt != nil { // A census asks the nodes.
+		f.interrupt()
 	}
 	if len(f.audiences) == 0 {
 		delete(f.hub.feeds, f.shard)
+		f.hub.lastListeners[f.shard] = f.interest.id
 		f.stop()
 		f.wake()
 	}
 }
 
-func (f *feed) count(hash shard.ChannelHash, change int) {
-	if f.hashes[hash] += change; f.hashes[hash] == 0 {
-		delete(f.hashes, hash)
+// count follows a change of a channel's audience. A hub that tells no audiences counts only whether there is one.
+func (f *feed) count(c shard.Channel, change int) {
+	if f.hub.opts.Widely == nil && len(f.audiences[c]) > max(change, 0) {
+		return
 	}
-	f.changed[hash] = struct{}{}
+	if c.Sharded {
+		f.interest.Want(c.Hash(), wire.Audience{Sharded: change})
+	} else {
+		f.interest.Want(c.Hash(), wire.Audience{Plain: change})
+	}
 }
 
-// hurry returns what is closed once the feed has no request open that lacks one of its channels, or nil if that is so now.
+// excess returns the limit that the feed has passed, or nil.
+func (f *feed) excess() *route.Error {
+	switch {
+	case f.interest.Len() > wire.MaxInterest:
+		return errNoMemory
+	case len(f.patterns) > wire.MaxPrefixes || f.prefixBytes > wire.MaxPrefixBytes:
+		return errManyPatterns
+	}
+	return nil
+}
+
+// hurry returns what is closed once the feed has told a node of all its channels, or nil if it has no request open that lacks one.
 func (f *feed) hurry() <-chan struct{} {
-	if len(f.changed) == 0 {
+	if !f.interest.Changed() {
 		return nil
 	}
 	if f.interrupt != nil {
@@ -103,7 +127,11 @@ func (f *feed) wake() {
 func (f *feed) run(ctx context.Context) {
 	for whole, heardAt := true, time.Now(); ctx.Err() == nil; {
 		asked, cancel := context.WithCancel(ctx)
-		result := f.hub.opts.Ask(asked, f.request(whole, cancel))
+		req, awaited := f.request(whole, cancel)
+		result := f.hub.opts.Ask(asked, req)
+		if awaited != nil {
+			close(awaited)
+		}
 		interrupted := asked.Err() != nil
 		switch cancel(); {
 		case result.Err == nil:
@@ -114,12 +142,27 @@ func (f *feed) run(ctx context.Context) {
 			whole = true
 		case len(f.untaken) > 0 && strings.Contains(result.Err.Reason, wire.ErrManyChannels.Reason):
 			f.endUntaken(result.Err)
+		case result.Err.Code == wire.NoPerm && req.IsWide():
+			f.end(result.Err, func(c shard.Channel) bool { return !Confined(c) })
+			whole = true
 		case lasting(result.Err.Code) || time.Since(heardAt) > Patience:
 			f.fail(result.Err)
 		default:
 			_ = clock.Sleep(ctx, retryPause+rand.N(retryPause)) // The loop ends with ctx.
 		}
 	}
+	f.takeLeave()
+}
+
+// takeLeave tells a node that the feed has no subscribers any more, so that no census counts them.
+func (f *feed) takeLeave() {
+	if !f.wide {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), wire.ListenerLife)
+	defer cancel()
+	req, _ := f.request(true, nil)
+	f.hub.opts.Ask(ctx, req)
 }
 
 func lasting(code wire.Code) bool {
@@ -128,30 +171,28 @@ func lasting(code wire.Code) bool {
 
 // request names all channels if whole is set, and otherwise those that have changed. One with changes is
 // answered without a wait and is never interrupted, so messages flow however often the channels change.
-func (f *feed) request(whole bool, cancel context.CancelFunc) *wire.Request {
+// It also returns what to close once the request has ended, or nil.
+func (f *feed) request(whole bool, cancel context.CancelFunc) (_ *wire.Request, awaited chan struct{}) {
 	f.hub.mu.Lock()
 	defer f.hub.mu.Unlock()
-	in := &wire.Interest{Listener: f.id, Base: f.version, Version: f.version + 1}
-	switch f.interrupt = nil; {
-	case whole || len(f.changed) > len(f.hashes):
-		in.Base, in.Add = 0, slices.Collect(maps.Keys(f.hashes))
-	case len(f.changed) == 0:
-		in.Version, f.interrupt = f.version, cancel
-	default:
-		for hash := range f.changed {
-			if f.hashes[hash] > 0 {
-				in.Add = append(in.Add, hash)
-			} else {
-				in.Drop = append(in.Drop, hash)
-			}
-		}
+	wide := f.hub.opts.Widely != nil && f.hub.opts.Widely()
+	in, changed := f.interest.Next(whole || wide != f.wide)
+	if f.interrupt = nil; in.Version == in.Base {
+		f.interrupt = cancel
 	}
-	if f.version = in.Version; len(f.changed) > 0 {
-		maps.Copy(f.changed, f.untaken)
-		f.untaken, f.changed = f.changed, map[shard.ChannelHash]struct{}{}
+	if len(changed) > 0 {
+		maps.Copy(changed, f.untaken)
+		f.untaken = changed
 	}
-	f.wake()
-	return &wire.Request{Verb: wire.Listen, Shard: f.shard, After: f.after, MaxAge: shard.MaxAge, Interest: in}
+	req := &wire.Request{Verb: wire.Listen, Shard: f.shard, After: f.after, MaxAge: shard.MaxAge, Interest: in}
+	if f.wide = wide; wide {
+		req.Verb, in.Prefixes = wire.ListenWidely, f.prefixes()
+	} else {
+		in.Audiences = nil
+		f.wake() // Only a census needs the node to have taken the request.
+	}
+	awaited, f.asking = f.asking, nil
+	return req, awaited
 }
 
 func (f *feed) take(ctx context.Context, answer *wire.Response) {
@@ -185,8 +226,14 @@ func (f *feed) end(why *route.Error, concerns func(shard.Channel) bool) {
 	f.hub.mu.Lock()
 	defer f.hub.mu.Unlock()
 	for c := range f.audiences {
-		for concerns(c) && len(f.audiences[c]) > 0 {
-			f.audiences[c][0].end(why)
+		if concerns(c) {
+			f.endAudience(c, why)
 		}
+	}
+}
+
+func (f *feed) endAudience(c shard.Channel, why *route.Error) {
+	for len(f.audiences[c]) > 0 {
+		f.audiences[c][0].end(why)
 	}
 }

@@ -5,6 +5,7 @@ package pubsub
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,6 +45,8 @@ type Options struct {
 	Ask func(context.Context, *wire.Request) route.Result
 	// Memory is the bytes for all channels, and as many again for all waiting messages.
 	Memory int
+	// Widely, if set, reports that it may send a wire.ListenWidely instead. Patterns and a Census need that.
+	Widely func() bool
 }
 
 // Hub has no goroutine while it has no channel. It is safe for concurrent use.
@@ -52,6 +55,7 @@ type Hub struct {
 
 	mu            sync.Mutex // Also guards its feeds and subscriptions.
 	feeds         map[shard.ID]*feed
+	lastListeners map[shard.ID]wire.ListenerID // Of the feeds that have stopped.
 	subscriptions map[*Subscription]struct{}
 	channelBytes  int
 	queuedBytes   int
@@ -59,12 +63,13 @@ type Hub struct {
 
 // NewHub returns a hub without subscribers.
 func NewHub(opts Options) *Hub {
-	return &Hub{opts: opts, feeds: map[shard.ID]*feed{}, subscriptions: map[*Subscription]struct{}{}}
+	return &Hub{opts: opts, feeds: map[shard.ID]*feed{}, lastListeners: map[shard.ID]wire.ListenerID{}, subscriptions: map[*Subscription]struct{}{}}
 }
 
 // Message is shared by all who get it, so nobody may change it.
 type Message struct {
 	Channel  shard.Channel
+	Matched  shard.Channel // What its subscribers have asked for: Channel, or a pattern.
 	Payload  []byte
 	Shard    shard.ID
 	Position shard.Position
@@ -74,31 +79,47 @@ type Message struct {
 
 func (m *Message) size() int { return len(m.Channel.Name) + len(m.Payload) + messageOverhead }
 
-func (h *Hub) shardOf(c shard.Channel) shard.ID { return shard.Of([]byte(c.Name), h.opts.Shards) }
-
-// Subscribers returns how many of the hub's subscriptions get a channel's message at a position.
+// Subscribers returns how many times the hub delivers a channel's message at a position.
 func (h *Hub) Subscribers(c shard.Channel, at shard.Position) (count int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if f := h.feeds[h.shardOf(c)]; f != nil {
-		for _, l := range f.audiences[c] {
-			if l.after < at {
-				count++
+	if f := h.feeds[shard.Of([]byte(c.Name), h.opts.Shards)]; f != nil {
+		for _, matched := range f.matches(c) {
+			for _, l := range f.audiences[matched] {
+				if l.after < at {
+					count++
+				}
 			}
 		}
 	}
 	return count
 }
 
-// deliver queues a message for its channel's subscribers, and ends those that there is no room for.
+// matches returns a channel, and the feed's patterns that fit it.
+func (f *feed) matches(c shard.Channel) []shard.Channel {
+	if c.Sharded || len(f.patterns) == 0 {
+		return []shard.Channel{c}
+	}
+	return slices.Insert(f.matching([]byte(c.Name)), 0, c)
+}
+
+// deliver queues a message for the subscribers of its channel and of the patterns that fit.
 // It reports whether any has used a good part of its room.
 func (h *Hub) deliver(f *feed, logged shard.Message, at shard.Position) (crowded bool) {
-	m := &Message{Channel: shard.Channel{Name: string(logged.Channel), Sharded: logged.Sharded}, Payload: bytes.Clone(logged.Payload), Shard: f.shard, Position: at}
+	channel, payload := shard.Channel{Name: string(logged.Channel), Sharded: logged.Sharded}, bytes.Clone(logged.Payload)
 	f.after = max(f.after, at) // Whoever joins before the answer's next message has missed this one, and must read past it.
+	for _, matched := range f.matches(channel) {
+		crowded = h.queue(f, &Message{Channel: channel, Matched: matched, Payload: payload, Shard: f.shard, Position: at}) || crowded
+	}
+	return crowded
+}
+
+// queue gives a message to one audience, and ends the subscriptions that there is no room for.
+func (h *Hub) queue(f *feed, m *Message) (crowded bool) {
 	var slow []*Subscription
-	for _, l := range f.audiences[m.Channel] {
+	for _, l := range f.audiences[m.Matched] {
 		switch {
-		case at <= l.after:
+		case m.Position <= l.after:
 		case l.queuedBytes+m.size() > MaxBacklog:
 			slow = append(slow, l.Subscription)
 		default:

@@ -1,6 +1,7 @@
 package pubsub
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -89,15 +90,23 @@ func (h *Hub) heads(ctx context.Context, channels []shard.Channel) (map[shard.ID
 		if len(shard.NameOf([]byte(c.Name))) > shard.MaxKeyBytes {
 			return nil, &route.Error{Refusal: *wire.Refuse(wire.TooLarge, "a channel has %d bytes; the limit is %d", len(c.Name), shard.MaxKeyBytes)}
 		}
-		if id := h.shardOf(c); heads[id] == nil {
-			heads[id] = new(shard.Position)
+		for id, end := h.shardsOf(c); id < end && len(heads) < h.opts.Shards; id++ {
+			if heads[id] == nil {
+				heads[id] = new(shard.Position)
+			}
 		}
+	}
+	question := wire.Request{Verb: wire.Listen, Interest: new(wire.Interest)}
+	if h.opts.Widely != nil && slices.ContainsFunc(channels, func(c shard.Channel) bool { return !Confined(c) }) { // A node may deny that.
+		question.Verb, question.Interest.Prefixes = wire.ListenWidely, [][]byte{nil}
 	}
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(maxHeadReads)
 	for id, head := range heads {
 		readers.Go(func() error {
-			result := h.opts.Ask(ctx, &wire.Request{Verb: wire.Listen, Shard: id, Interest: new(wire.Interest)})
+			req := question
+			req.Shard = id
+			result := h.opts.Ask(ctx, &req)
 			if *head = result.Response.Position; result.Err != nil {
 				return result.Err
 			}
@@ -120,17 +129,23 @@ func (s *Subscription) join(channels []shard.Channel, heads map[shard.ID]*shard.
 		if _, has := s.channels[c]; has {
 			continue
 		}
-		id := h.shardOf(c)
-		f := h.feedOf(id, *heads[id])
-		f.add(c, listener{s, *heads[id]})
+		var excess *route.Error
+		for id, end := h.shardsOf(c); id < end; id++ {
+			f := h.feedOf(id, *heads[id])
+			f.add(c, listener{s, *heads[id]})
+			excess = cmp.Or(excess, f.excess())
+		}
 		s.channels[c], added[i] = struct{}{}, true
-		if h.channelBytes += len(c.Name) + channelOverhead; h.channelBytes > h.opts.Memory || len(f.hashes) > wire.MaxInterest {
+		if h.channelBytes += h.sizeOf(c); h.channelBytes > h.opts.Memory {
+			excess = errNoMemory
+		}
+		if excess != nil {
 			for j, c := range channels {
 				if added[j] {
 					s.leave(c)
 				}
 			}
-			return nil, nil, errNoMemory
+			return nil, nil, excess
 		}
 	}
 	for id := range heads {
@@ -152,8 +167,16 @@ func (s *Subscription) Unsubscribe(c shard.Channel) bool {
 
 func (s *Subscription) leave(c shard.Channel) {
 	delete(s.channels, c)
-	s.hub.channelBytes -= len(c.Name) + channelOverhead
-	s.hub.feeds[s.hub.shardOf(c)].remove(c, s)
+	s.hub.channelBytes -= s.hub.sizeOf(c)
+	for id, end := s.hub.shardsOf(c); id < end; id++ {
+		s.hub.feeds[id].remove(c, s)
+	}
+}
+
+// sizeOf returns about the memory of a subscribed channel.
+func (h *Hub) sizeOf(c shard.Channel) int {
+	first, end := h.shardsOf(c)
+	return int(end-first) * (len(c.Name) + channelOverhead)
 }
 
 // Channels returns its channels, in no order.

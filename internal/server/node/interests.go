@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -12,7 +13,7 @@ import (
 const (
 	channelHashBytes = 8
 	// What a listener and each of its channels take in memory.
-	interestBytes, channelBytes = 256, 3 * channelHashBytes
+	interestBytes, channelBytes = 256, 4 * channelHashBytes
 )
 
 // interests returns the bytes for the channels of all listeners.
@@ -36,9 +37,13 @@ type listenerOf struct {
 type interest struct {
 	mu       sync.Mutex
 	version  wire.InterestVersion
-	channels map[shard.ChannelHash]struct{}
+	channels map[shard.ChannelHash]audience
+	ofKeys   atomic.Bool // Its hashes are no channels', so no census counts it.
 	usedAt   shard.Instant
 }
+
+// audience is a wire.Audience.
+type audience struct{ plain, sharded int32 }
 
 // take brings a listener's channels to the version that it asks for.
 func (all *interests) take(id shard.ID, asked *wire.Interest, now shard.Instant) (*interest, *wire.Refusal) {
@@ -76,15 +81,47 @@ func (in *interest) change(asked *wire.Interest) int {
 	defer in.mu.Unlock()
 	before := len(in.channels)
 	if in.version = asked.Version; asked.Base == 0 {
-		in.channels = make(map[shard.ChannelHash]struct{}, len(asked.Add))
+		in.channels = make(map[shard.ChannelHash]audience, len(asked.Add))
 	}
 	for _, hash := range asked.Drop {
 		delete(in.channels, hash)
 	}
-	for _, hash := range asked.Add {
-		in.channels[hash] = struct{}{}
+	for i, hash := range asked.Add {
+		own := audience{plain: 1} // Of a listener that tells none.
+		if i < len(asked.Audiences) {
+			own = audience{int32(asked.Audiences[i].Plain), int32(asked.Audiences[i].Sharded)}
+		}
+		in.channels[hash] = own
 	}
 	return len(in.channels) - before
+}
+
+// isAt reports that no later request has changed the interest.
+func (in *interest) isAt(version wire.InterestVersion) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.version == version
+}
+
+// count answers a wire.CountListeners.
+func (all *interests) count(id shard.ID, hashes []shard.ChannelHash, now shard.Instant) []wire.Listener {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	listeners := []wire.Listener{}
+	for key, in := range all.known {
+		if key.shard != id || in.ofKeys.Load() || now.Sub(in.usedAt) > wire.ListenerLife {
+			continue
+		}
+		l := wire.Listener{ID: key.id, Version: in.version}
+		for i, hash := range hashes {
+			if found, listens := in.channels[hash]; listens {
+				l.Audiences = append(l.Audiences, make([]wire.Audience, i-len(l.Audiences))...)
+				l.Audiences = append(l.Audiences, wire.Audience{Plain: int(found.plain), Sharded: int(found.sharded)})
+			}
+		}
+		listeners = append(listeners, l)
+	}
+	return listeners
 }
 
 func (all *interests) sweep() {

@@ -39,8 +39,9 @@ func chargeFor(req *wire.Request) int64 {
 		bytes = min(bytes, shard.MaxBatchBytes) // A client's share holds any one read.
 	case wire.List:
 		bytes = len(req.Listing.Prefix) + len(req.Listing.From) + len(req.Listing.Pattern)
-	case wire.Listen, wire.ListenKeys:
-		bytes = (len(req.Interest.Add) + len(req.Interest.Drop)) * channelHashBytes
+	case wire.Listen, wire.ListenKeys, wire.ListenWidely, wire.ListenChanges:
+		in := req.Interest
+		bytes = (len(in.Add)+len(in.Audiences)+len(in.Drop)+3*len(in.Prefixes))*channelHashBytes + in.PrefixBytes()
 	}
 	return int64(max(0, bytes-placeBytes))
 }

@@ -1,6 +1,10 @@
 package node
 
 import (
+	"bytes"
+	"iter"
+	"slices"
+
 	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -14,27 +18,39 @@ func hasMessage(e shard.Entry) bool {
 	for range e.Messages() {
 		return true
 	}
+	for range e.Expiries() {
+		return true
+	}
 	return false
 }
 
-// listen is follow for a wire.Listen or wire.ListenKeys.
+// listen is follow for a verb that Listens.
 func (r *reads) listen(w *wait, hasRoom func(deadline shard.Instant) bool) (_ []shard.Entry, refusal *wire.Refusal, until *signal) {
 	id, asked := w.req.Shard, w.req.Interest
+	if w.proof.age == 0 && w.req.Verb == wire.ListenChanges {
+		w.proof = r.copyViews[id].proofFor(w.bound)
+	}
 	if asked.Listener == 0 {
 		w.looked = r.Applied(id)
 		return nil, nil, nil
+	}
+	tag := anyChannel
+	if w.req.Verb == wire.ListenKeys || w.req.Verb == wire.ListenChanges {
+		tag = nil
 	}
 	if w.interest == nil {
 		if w.interest, refusal = r.interests.take(id, asked, clock.Now()); refusal != nil {
 			return nil, refusal, nil
 		}
-	}
-	tag := anyChannel
-	if w.req.Verb == wire.ListenKeys {
-		tag = nil
+		w.interest.ofKeys.Store(tag == nil)
+		if asked.Base != asked.Version { // The listener's last request may still wait, and would keep its place.
+			r.copyViews[id].watches.rouse(tag)
+		}
+	} else if !w.interest.isAt(asked.Version) {
+		return nil, errOtherInterest, nil
 	}
 	entries, refusal, until := r.follow(w, tag, r.turnMessages, hasRoom)
-	if asked.Base != asked.Version {
+	if asked.Until == 0 && asked.Base != asked.Version || asked.Until != 0 && w.looked >= asked.Until {
 		until = nil
 	}
 	return entries, refusal, until
@@ -53,20 +69,31 @@ func (r *reads) turnMessages(w *wait, last shard.Position) ([]shard.Entry, *wire
 	if w.req.Verb == wire.ListenKeys {
 		return command.NewsOfKeys(entries, in.wants), refusal
 	}
-	kept := entries[:0]
+	prefixes, kept := w.req.Interest.Prefixes, entries[:0]
 	var wanted []shard.Effect
 	for _, e := range entries {
 		wanted = wanted[:0]
-		for message := range e.Messages() {
-			if in.wants(message.Hash()) {
-				wanted = append(wanted, message.Effect())
-			}
+		if w.req.Verb == wire.ListenChanges {
+			wanted = in.appendChanges(wanted, e, prefixes)
+		} else {
+			wanted = in.appendMessages(wanted, e.Messages(), prefixes)
+			wanted = in.appendMessages(wanted, e.Expiries(), prefixes)
 		}
 		if len(wanted) > 0 {
 			kept = append(kept, e.Part(wanted))
 		}
 	}
 	return kept, refusal
+}
+
+func (in *interest) appendMessages(wanted []shard.Effect, messages iter.Seq[shard.Message], prefixes [][]byte) []shard.Effect {
+	for message := range messages {
+		starts := func(prefix []byte) bool { return bytes.HasPrefix(message.Channel, prefix) }
+		if in.wants(message.Hash()) || !message.Sharded && slices.ContainsFunc(prefixes, starts) {
+			wanted = append(wanted, message.Effect())
+		}
+	}
+	return wanted
 }
 
 // wants needs the interest's lock.

@@ -47,6 +47,8 @@ func (n *node) describe(req *wire.Request, awaitTurn func()) *wire.Response {
 		out.Document, err = n.observers.holdouts.get(n.holdouts)
 	case wire.AdoptHomes:
 		out.Document, err = n.adoptHomes(req)
+	case wire.CountListeners:
+		out.Document, err = json.Marshal(n.reads.interests.count(req.Shard, req.Interest.Add, clock.Now()))
 	case wire.Examine:
 		out.Document, err = json.Marshal(n.examine(req.Shard))
 	case wire.Measure:

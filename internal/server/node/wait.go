@@ -21,6 +21,7 @@ type wait struct {
 	met      bool // The copy has met the bound.
 	lull     *lull
 	interest *interest      // Of a Listen, once the node has taken it.
+	proof    proof          // Of a ListenChanges.
 	looked   shard.Position // How far a Follow has seen no change.
 }
 
@@ -76,7 +77,7 @@ func (r *reads) advance(w *wait, hasRoom func(deadline shard.Instant) bool) (_ *
 		}
 		return out, nil
 	case req.Verb.IsFeed():
-		return &wire.Response{Call: req.Call, Verb: req.Verb, Position: w.looked, Entries: entries}, nil
+		return &wire.Response{Call: req.Call, Verb: req.Verb, Position: w.looked, Entries: entries, Age: w.proof.ageAt(w.looked)}, nil
 	}
 	r.meter.Read(req, w.arrival)
 	return &wire.Response{Call: req.Call, Verb: req.Verb}, nil

@@ -164,6 +164,15 @@ func (w *watches) next(tag []byte, after shard.Position) (*lull, shard.Position)
 	return t.lull, 0
 }
 
+// rouse has those who wait for a tag look again.
+func (w *watches) rouse(tag []byte) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if t := w.tags[hashTag(tag)]; t != nil {
+		t.endLull(w.seen)
+	}
+}
+
 // reach returns how far a lull has lasted.
 func (w *watches) reach(l *lull) shard.Position {
 	w.mu.Lock()

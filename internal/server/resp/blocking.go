@@ -128,7 +128,7 @@ func (b *blocked) await(w *waiting.Waiter, deadline time.Time) (called bool) {
 	c, s := b.conn, &b.conn.stream
 	c.pause()
 	c.sendReplies()
-	c.yieldFloor()
+	lent := c.lendFloor()
 	b.setReading(true, deadline) // This may replace the interruption of a server that closes, so closing is asked afterwards.
 	const firstChunkBytes = 64
 	chunk := make([]byte, firstChunkBytes)
@@ -150,9 +150,7 @@ func (b *blocked) await(w *waiting.Waiter, deadline time.Time) (called bool) {
 	c.done = c.done || called && link.CallerOf(s.socket).Gone
 	c.presence.movedAt = clock.Now() // It has not stood still, but listened.
 	c.presence.readAt = c.presence.movedAt
-	if c.subscriber != nil && !c.subscriber.inBatch {
-		c.takeFloor()
-	}
+	c.retakeFloor(lent)
 	c.stamp()
 	return called && !c.done
 }

@@ -7,8 +7,10 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/pubsub"
 	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
+	"github.com/cascade-kv/cascade/internal/sys/glob"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -17,16 +19,17 @@ import (
 // hubShare is the part of the memory for subscribed channels. As much again is for waiting messages.
 const hubShare = 8
 
-// channelKind is the plain or the sharded form of these commands. Its value starts their names and replies.
+// channelKind is one of the three forms of these commands. Its value starts their names and replies.
 type channelKind string
 
 const (
 	plainChannels   channelKind = ""
 	shardedChannels channelKind = "s"
+	patterns        channelKind = "p"
 )
 
 func (k channelKind) channel(name []byte) shard.Channel {
-	return shard.Channel{Name: string(name), Sharded: k == shardedChannels}
+	return shard.Channel{Name: string(name), Sharded: k == shardedChannels, Pattern: k == patterns}
 }
 
 func (k channelKind) appendChannels(channels []shard.Channel, names args) []shard.Channel {
@@ -37,32 +40,80 @@ func (k channelKind) appendChannels(channels []shard.Channel, names args) []shar
 }
 
 func kindOf(c shard.Channel) channelKind {
-	if c.Sharded {
+	switch {
+	case c.Sharded:
 		return shardedChannels
+	case c.Pattern:
+		return patterns
 	}
 	return plainChannels
 }
 
-var errPatterns = invalid("Cascade has no pattern subscriptions, since one would read every shard's messages; SUBSCRIBE to each channel by name")
-
-func (c *conn) refusePatterns(args) {
-	c.server.refused.count("psubscribe")
-	c.out.refusal(errPatterns)
+// shownCount is the number in a confirmation. As in Redis, plain channels and patterns count together.
+func (s *subscriber) shownCount(k channelKind) int {
+	if k == shardedChannels {
+		return s.counts[k]
+	}
+	return s.counts[plainChannels] + s.counts[patterns]
 }
 
 func channelCommands() []handler {
-	table := []handler{
-		{name: "psubscribe", arity: -2, needs: auth.ReadOnly, inMulti: forbidden, run: (*conn).refusePatterns},
-		{name: "punsubscribe", arity: -1, needs: auth.ReadOnly, inMulti: forbidden, run: (*conn).unsubscribePatterns},
-	}
-	for kind, keys := range map[channelKind]keySpan{plainChannels: {}, shardedChannels: allKeys} {
-		table = append(table,
-			handler{name: string(kind) + "publish", arity: 3, needs: auth.ReadWrite, keys: oneKey, plan: kind.planPublish},
-			handler{name: string(kind) + "subscribe", arity: -2, needs: auth.ReadOnly, keys: keys, inMulti: forbidden, run: kind.subscribe},
-			handler{name: string(kind) + "unsubscribe", arity: -1, needs: auth.ReadOnly, keys: keys, inMulti: forbidden, run: kind.unsubscribe},
-		)
+	table := []handler{{name: "pubsub", arity: -2, needs: auth.ReadOnly, level: shard.Level5, inMulti: forbidden, run: (*conn).countSubscribers}}
+	for kind, keys := range map[channelKind]keySpan{plainChannels: {}, shardedChannels: allKeys, patterns: {}} {
+		subscribe := handler{name: string(kind) + "subscribe", arity: -2, needs: auth.ReadOnly, keys: keys, inMulti: forbidden, run: kind.subscribe}
+		if kind == patterns {
+			subscribe.level = shard.Level5
+		} else {
+			table = append(table, handler{name: string(kind) + "publish", arity: 3, needs: auth.ReadWrite, keys: oneKey, plan: kind.planPublish})
+		}
+		table = append(table, subscribe,
+			handler{name: string(kind) + "unsubscribe", arity: -1, needs: auth.ReadOnly, keys: keys, inMulti: forbidden, run: kind.unsubscribe})
 	}
 	return table
+}
+
+// countSubscribers is PUBSUB NUMSUB and SHARDNUMSUB, over the whole cluster.
+func (c *conn) countSubscribers(a args) {
+	kind, counts := map[string]channelKind{"numsub": plainChannels, "shardnumsub": shardedChannels}[keyword(a[1])]
+	names := a[2:]
+	switch {
+	case !counts || c.server.opts.Holders == nil:
+		c.out.refusal(c.refuseSubcommand(a))
+		return
+	case len(names) > shard.MaxBatchKeys:
+		c.out.refusal(wire.Refuse(wire.TooLarge, "one command may count the subscribers of %d channels", shard.MaxBatchKeys))
+		return
+	}
+	ctx, cancel := context.WithTimeout(c.server.ctx, c.server.opts.Timeout)
+	defer cancel()
+	var found []int
+	var bad *wire.Refusal
+	c.pause()
+	c.await(func() { found, bad = c.server.subscribers.Count(ctx, kind.appendChannels(nil, names)) })
+	if bad != nil {
+		c.out.refusal(bad)
+		return
+	}
+	c.out.Array(2 * len(names))
+	for i, name := range names {
+		c.out.Bulk(name)
+		c.out.Integer(int64(found[i]))
+	}
+}
+
+// mayListen returns why the connection may not have some channels, or nil.
+func (c *conn) mayListen(channels []shard.Channel) *wire.Refusal {
+	for _, channel := range channels {
+		switch {
+		case channel.IsNotification() && c.server.level() < shard.Level5:
+			return command.ErrLevel("subscribe "+channel.Name[:min(len(channel.Name), maxQuotedBytes)], shard.Level5)
+		case channel.Pattern && !c.login.within.HasChannel(glob.Prefix([]byte(channel.Name))):
+			return wire.ErrOutside(c.login.within)
+		case !c.login.rights.ReadsShards() && !pubsub.Confined(channel):
+			return wire.ErrWide
+		}
+	}
+	return nil
 }
 
 // namesChannels reports that all of a command's arguments are channels or patterns.
@@ -73,14 +124,20 @@ func namesChannels(command string) bool {
 // newHub takes wire.Listen for a hub of channels, and wire.ListenKeys for one of keys.
 func newHub(b *backend, memory int64, verb wire.Verb) *pubsub.Hub {
 	ask := func(ctx context.Context, req *wire.Request) route.Result {
-		req.Verb = verb
+		if verb == wire.ListenKeys {
+			req.Verb = verb
+		}
 		answer := b.askCopies(ctx, req, &view{arrival: clock.Now()}, false)
 		if answer.Code != wire.OK {
 			return route.Result{Err: &route.Error{Refusal: answer.Refusal, Shard: req.Shard}}
 		}
 		return route.Result{Response: *answer}
 	}
-	return pubsub.NewHub(pubsub.Options{Shards: b.shards, Ask: ask, Memory: int(max(memory/hubShare, 2*maxCommandBytes))})
+	opts := pubsub.Options{Shards: b.shards, Ask: ask, Memory: int(max(memory/hubShare, 2*maxCommandBytes))}
+	if verb == wire.Listen {
+		opts.Widely = func() bool { return b.level() >= shard.Level5 }
+	}
+	return pubsub.NewHub(opts)
 }
 
 // planPublish answers with this server's subscribers, as a node of a Redis Cluster does.
@@ -96,6 +153,11 @@ func (k channelKind) subscribe(c *conn, a args) {
 	for next := new(parser); fitChannels(a) && c.takeAnother(word, next); {
 		channels = k.appendChannels(channels, next.args[1:])
 	}
+	if bad := c.mayListen(channels); bad != nil {
+		c.out.refusal(bad)
+		return
+	}
+	c.midReply = true // No message may come before its channel's confirmation.
 	ctx, cancel := context.WithTimeout(c.server.ctx, c.server.opts.Timeout)
 	defer cancel()
 	var added []bool
@@ -110,7 +172,7 @@ func (k channelKind) subscribe(c *conn, a args) {
 		if added[i] {
 			s.counts[k]++
 		}
-		c.confirm(word, []byte(channel.Name), s.counts[k])
+		c.confirm(word, []byte(channel.Name), s.shownCount(k))
 	}
 }
 
@@ -139,29 +201,19 @@ func (k channelKind) unsubscribe(c *conn, a args) {
 		if s.Unsubscribe(channel) {
 			s.counts[k]--
 		}
-		left[i] = s.counts[k]
+		left[i] = s.shownCount(k)
 	}
 	c.writeMessages() // None may follow its channel's confirmation.
 	for i, channel := range channels {
 		c.confirm(word, []byte(channel.Name), left[i])
 	}
 	if len(channels) == 0 {
-		c.confirm(word, nil, s.counts[k])
-	}
-}
-
-// unsubscribePatterns has nothing to do, and is there for clients that send it when they close.
-func (c *conn) unsubscribePatterns(a args) {
-	if len(a) == 1 {
-		a = args{a[0], nil}
-	}
-	for _, pattern := range a[1:] {
-		c.confirm("punsubscribe", pattern, c.becomeSubscriber().counts[plainChannels])
+		c.confirm(word, nil, s.shownCount(k))
 	}
 }
 
 func (c *conn) confirm(word string, name []byte, count int) {
-	if c.out.push(word); name == nil {
+	if c.out.push(word, 2); name == nil {
 		c.out.Null('$')
 	} else {
 		c.out.Bulk(name)
@@ -170,12 +222,12 @@ func (c *conn) confirm(word string, name []byte, count int) {
 	c.flushIfFull()
 }
 
-// push starts what a server sends unasked: a word, and then two values.
-func (o *output) push(word string) {
+// push starts what a server sends unasked: a word, and then some values.
+func (o *output) push(word string, values int) {
 	if o.Dialect == shard.RESP3 {
-		o.Header('>', 3)
+		o.Header('>', int64(1+values))
 	} else {
-		o.Array(3)
+		o.Array(1 + values)
 	}
 	o.Text(word)
 }
@@ -183,7 +235,7 @@ func (o *output) push(word string) {
 // onlyListens reports that the client could not tell a reply from a message.
 func (c *conn) onlyListens() bool {
 	s := c.subscriber
-	return s != nil && c.out.Dialect == shard.RESP2 && s.counts[plainChannels]+s.counts[shardedChannels] > 0
+	return s != nil && c.out.Dialect == shard.RESP2 && s.channels() > 0
 }
 
 func (c *handler) suitsListeners() bool {

@@ -36,6 +36,8 @@ func TestStockClientsScanAndSubscribe(t *testing.T) {
 		for _, script := range subscriberScripts {
 			dial(t, valkey).playAtOnce(script)
 		}
+		other := startValkey(t)
+		playDialogues(t, dialogues, other, other, "")
 		fillKeys(t, valkey, len(keys))
 		random, pieces := rand.New(rand.NewPCG(1, 1)), strings.Fields(`* * * * ? [ [^ ] - \ 1 2 9 : { {u1} plain`)
 		ours, theirs := goRedisAt(t, gateway), goRedisAt(t, valkey)

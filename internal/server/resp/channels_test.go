@@ -69,7 +69,7 @@ func TestNotifications(t *testing.T) {
 			for _, script := range subscriberScripts {
 				dialAnyPort(t, addr).playAtOnce(script)
 			}
-			dialAnyPort(t, addr).playAtOnce("PSUBSCRIBE a* => -ERR Cascade has no pattern...\nSUBSCRIBE " + strings.Repeat("x", 1025) + " => -TOOLARGE ...\nPING => +PONG")
+			dialAnyPort(t, addr).playAtOnce("SUBSCRIBE " + strings.Repeat("x", 1025) + " => -TOOLARGE ...\nPING => +PONG")
 		})
 		t.Run(name+"/only its own messages, from its subscription on", func(t *testing.T) {
 			c := dialAnyPort(t, addr)

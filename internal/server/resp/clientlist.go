@@ -17,11 +17,12 @@ import (
 
 // card is all that other goroutines may read of a connection.
 type card struct {
-	born     shard.Instant
-	identity atomic.Pointer[identity] // Nil for a gateway's Go client.
-	commands atomic.Int64
-	calls    callCounts
-	since    atomic.Int64 // When it fell idle, or negated, when its oldest unanswered command came.
+	born      shard.Instant
+	identity  atomic.Pointer[identity] // Nil for a gateway's Go client.
+	commands  atomic.Int64
+	calls     callCounts
+	since     atomic.Int64          // When it fell idle, or negated, when its oldest unanswered command came.
+	lazyInbox atomic.Pointer[inbox] // See inbox.
 }
 
 func (k *card) setBusy(since shard.Instant) { k.since.Store(-int64(since)) }
@@ -45,7 +46,7 @@ type identity struct {
 func (c *conn) updateCard() {
 	now := identity{socket: c.stream.socket, token: c.login.token, name: c.name, library: c.libraryName, protocol: c.out.Dialect, database: c.database}
 	if s := c.subscriber; s != nil {
-		now.channels = s.counts[plainChannels] + s.counts[shardedChannels]
+		now.channels = s.channels()
 	}
 	if old := c.card.identity.Load(); old == nil || *old != now {
 		c.card.identity.Store(new(now))

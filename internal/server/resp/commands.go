@@ -106,7 +106,7 @@ func connectionCommands() []handler {
 		{name: "echo", arity: 2, needs: auth.ReadOnly, run: (*conn).echo},
 		{name: "readonly", arity: 1, needs: auth.ReadOnly, inMulti: forbidden, run: setReadOnly(true)},
 		{name: "readwrite", arity: 1, needs: auth.ReadOnly, inMulti: forbidden, run: setReadOnly(false)},
-		{name: "client", arity: -2, needs: auth.ReadOnly, run: (*conn).client},
+		{name: "client", arity: -2, needs: auth.ReadOnly, start: (*conn).startClient, run: (*conn).client},
 		{name: "config", arity: -2, needs: auth.ReadOnly, run: (*conn).config},
 		{name: "info", arity: -1, needs: auth.ReadOnly, run: (*conn).info},
 		{name: "role", arity: 1, needs: auth.ReadOnly, run: (*conn).role},

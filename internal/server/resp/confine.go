@@ -25,7 +25,7 @@ var staysInside = strings.Fields(`hello auth quit reset ping echo readonly readw
 
 // subcommandsInside is the same for commands whose other forms reach further.
 var subcommandsInside = map[string][]string{
-	"client": strings.Fields("id getname setname setinfo no-evict no-touch list kill info"),
+	"client": strings.Fields("id getname setname setinfo no-evict no-touch list kill info tracking caching getredir trackinginfo"),
 	"script": strings.Fields("load exists show kill"),
 }
 
@@ -40,7 +40,11 @@ func (c *conn) outside(cmd *handler, a args) *wire.Refusal {
 	case "publish", "spublish":
 		inside = within.HasChannel(a[1])
 	case "subscribe", "ssubscribe":
-		inside = c.ownsChannels(a[1:])
+		inside = c.ownsChannels(a[1:]) || len(a) == 2 && string(a[1]) == invalidationChannel
+	case "psubscribe": // See mayListen.
+		inside = true
+	case "pubsub":
+		inside = c.ownsChannels(a[2:])
 	default:
 		inside = slices.Contains(staysInside, cmd.name) || len(a) > 1 && a[1:2].name(subcommandsInside[cmd.name]...)
 	}

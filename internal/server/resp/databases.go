@@ -45,6 +45,14 @@ func (c *conn) selectDatabase(a args) {
 	case c.queuing:
 		c.queue(commands["select"], a)
 	default:
+		if t := c.tracker; t != nil && t.mode == broadcast { // Its prefixes hold in every database that it uses.
+			c.settle()
+			if bad = c.broadcastIn(database, t.prefixes); bad != nil {
+				c.fail(bad)
+				c.done = true // Some libraries would go on in the wrong database.
+				return
+			}
+		}
 		c.database = database
 		c.updateCard()
 		c.acknowledge("OK")

@@ -25,6 +25,10 @@ type earlySender struct {
 
 // await calls wait, which must use neither the output nor the stream.
 func (c *conn) await(wait func()) {
+	if c.subscriber != nil && !c.midReply {
+		c.sendReplies()
+		defer c.retakeFloor(c.lendFloor())
+	}
 	e := &c.early
 	if !e.enabled || len(c.out.Buf) == 0 {
 		wait()

@@ -37,6 +37,7 @@ var edgeForms = map[string]string{
 	"eval eval_ro":       "return(1) 1 KEY [ VALUE ] | VALUE COUNT [ KEY ] | return(1) 0",
 	"evalsha evalsha_ro": "VALUE COUNT [ KEY ]",
 	"script":             "load VALUE | exists [ VALUE ] | flush",
+	"pubsub":             "numsub [ KEY ] | VALUE",
 	"keys":               "PATTERN",
 	"wait":               "COUNT COUNT",
 	"waitaof":            "1 1 COUNT",
@@ -62,7 +63,7 @@ var edgeForms = map[string]string{
 	"cs.order":           "VALUE | shard",
 	"hello":              "COUNT | 3 [ setname VALUE ] | 3 [ auth VALUE VALUE ]",
 	"select":             "COUNT | 0",
-	"client":             "setname VALUE | setinfo lib-name VALUE | list id [ COUNT ] | kill [ addr VALUE ] | VALUE",
+	"client":             "setname VALUE | setinfo lib-name VALUE | list id [ COUNT ] | kill [ addr VALUE ] | tracking on bcast [ prefix KEY ] | VALUE",
 	"config":             "get [ PATTERN ] | set VALUE COUNT",
 	"info":               "[ VALUE ] | [ all ]",
 	"slowlog":            "get COUNT | VALUE",
@@ -71,7 +72,7 @@ var edgeForms = map[string]string{
 }
 
 // neverServed has the commands that only get errors from edgeCluster's server, or for these words.
-var neverServed = []string{"psubscribe", "exec", "discard", "cluster", "cs.tag", "cs.resume", "evalsha", "evalsha_ro", "keys", "flushdb"}
+var neverServed = []string{"pubsub", "exec", "discard", "cluster", "cs.tag", "cs.resume", "evalsha", "evalsha_ro", "keys", "flushdb"}
 
 // edgeWords has the words at and around the limits. A # stands for the repetition.
 var edgeWords = map[string][]string{

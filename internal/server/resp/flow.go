@@ -83,8 +83,9 @@ type ticket struct {
 	borrowed         bool // Its answers have the connection's loan.
 	fences           int  // That its writes have raised.
 
-	early bool          // It is a read that started before all earlier commands had ended.
-	round shard.Instant // That of the sharedRead by which it was read, or zero if none can use its answer.
+	tracked bool          // The client may cache what it reads.
+	early   bool          // It is a read that started before all earlier commands had ended.
+	round   shard.Instant // That of the sharedRead by which it was read, or zero if none can use its answer.
 }
 
 // answer writes the reply of a command whose jobs have run.
@@ -156,6 +157,9 @@ func (c *conn) push(p *ticket) {
 	}
 	if !f.busy() {
 		f.quiet = 0
+	}
+	if c.tracker != nil {
+		c.beginTracked(p)
 	}
 	p.open, p.arrival, p.commandBytes = len(p.jobs), c.view.arrival, c.commandBytes
 	for _, j := range p.jobs {
@@ -246,19 +250,20 @@ func (c *conn) runFlowUntil(enough func() bool) {
 			return
 		}
 		c.pause()
-		if len(c.out.Buf) > 0 && f.awaitNews(min(c.sentAt.Add(replyDelay), readFrom)) {
+		if len(c.out.Buf) > 0 && c.subscriber == nil && f.awaitNews(min(c.sentAt.Add(replyDelay), readFrom)) {
 			continue
 		}
 		c.sendReplies()
-		if f.awaitNews(readFrom) {
-			continue
-		}
-		if more && !c.done && !f.farewell.seen && s.backlog.size() < afterGap.bytes && s.hasBacklogRoom() {
+		lent := c.lendFloor()
+		switch {
+		case f.awaitNews(readFrom):
+		case more && !c.done && !f.farewell.seen && s.backlog.size() < afterGap.bytes && s.hasBacklogRoom():
 			chunk = slices.Grow(chunk[:0], spoolChunkBytes)[:spoolChunkBytes]
 			_, more = c.listen(0, func() error { return s.readAhead(chunk) })
-		} else {
+		default:
 			<-f.news
 		}
+		c.retakeFloor(lent)
 	}
 }
 
@@ -326,7 +331,10 @@ func (c *conn) keepFlowing() {
 		if c.stopTiming(); c.done || !c.inputFits() {
 			return
 		}
-		switch arrived, more := c.listen(startAt, c.receive); {
+		lent := c.lendFloor()
+		arrived, more := c.listen(startAt, c.receive)
+		c.retakeFloor(lent)
+		switch {
 		case arrived:
 			c.runBatch()
 			c.limitStranger()
@@ -388,7 +396,12 @@ func (c *conn) answerFlow() {
 			return
 		}
 		p := c.pop()
+		if c.tracker != nil {
+			c.endTracked(p)
+		}
+		c.midReply = true
 		p.answer(&c.out)
+		c.midReply = false
 		for _, j := range p.jobs { // No budget counts its rows from here on, and the client may be slow.
 			j.result = result{}
 		}

@@ -130,6 +130,8 @@ func TestStockClientsNoticeNoNodesDeath(t *testing.T) {
 		keep(count(t, *python, "caching.py", portOf(addr)))
 		keep(count(t, "node", "caching.js", portOf(addr)))
 		keep(count(t, "go", "-C", "redsync", "run", ".", portOf(addr)))
+		keep(count(t, "go", "-C", "valkeygo", "run", ".", portOf(addr)))
+		keep(count(t, "node", "sockets.js", portOf(addr)))
 	})
 }
 

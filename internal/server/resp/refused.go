@@ -21,12 +21,12 @@ var missing = map[string]string{
 	"HyperLogLogs":                               "pfadd pfcount pfmerge",
 	"geographic commands":                        "geoadd geodist geohash geopos georadius georadiusbymember geosearch geosearchstore",
 	"such command; COMMAND LIST shows what it has": "acl bgrewriteaof bgsave debug dump lastsave latency lcs migrate module " +
-		"monitor object psync pubsub randomkey replicaof restore save shutdown slaveof sort sort_ro sync",
+		"monitor object psync randomkey replicaof restore save shutdown slaveof sort sort_ro sync",
 }
 
 // missingSubcommands are counted apart from the other refusals of their commands.
-var missingSubcommands = strings.Fields("client|tracking client|caching client|reply client|pause client|unblock client|maint_notifications " +
-	"config|resetstat config|rewrite command|docs command|getkeys script|debug")
+var missingSubcommands = strings.Fields("client|reply client|pause client|unblock client|maint_notifications " +
+	"pubsub|channels pubsub|shardchannels pubsub|numpat config|resetstat config|rewrite command|docs command|getkeys script|debug")
 
 // refusals counts by name.
 type refusals struct {

@@ -65,6 +65,9 @@ func (c *conn) readParts(keys [][]byte, options readOptions) ([]result, *wire.Re
 	} else if bad := c.readMoment(keys, jobs); bad != nil {
 		return nil, bad
 	}
+	for _, j := range jobs {
+		c.trackNow(j.keys(), &j.result)
+	}
 	return dealRows(jobs, owners)
 }
 

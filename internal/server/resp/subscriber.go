@@ -12,12 +12,13 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// subscriber is a connection's subscription. While the connection has a batch, it writes the messages among its
-// replies. In between, a goroutine comes to send them, so an idle subscriber is parked like any other connection.
+// subscriber sends a connection's messages and invalidations. While the connection has a batch, it writes them among its
+// replies. In between, and while it waits for other nodes, a goroutine comes to send them, so an idle subscriber is parked like any other connection.
 type subscriber struct {
 	*pubsub.Subscription
 	server *Server
 	socket net.Conn
+	inbox  *inbox
 	counts map[channelKind]int // The connection's own, as is inBatch.
 	// inBatch says that the connection has the floor.
 	inBatch  bool
@@ -28,20 +29,29 @@ type subscriber struct {
 	floor    chan struct{}
 	protocol shard.Dialect
 	token    string
+	listens  bool // It has channels.
+}
+
+// channels returns how many it has, of all kinds.
+func (s *subscriber) channels() int {
+	return s.counts[plainChannels] + s.counts[shardedChannels] + s.counts[patterns]
 }
 
 // becomeSubscriber must be called within a batch.
 func (c *conn) becomeSubscriber() *subscriber {
 	if c.subscriber == nil {
-		c.subscriber = &subscriber{server: c.server, socket: c.stream.socket, counts: map[channelKind]int{}, floor: make(chan struct{}, 1)}
+		c.subscriber = &subscriber{server: c.server, socket: c.stream.socket, inbox: c.card.inbox(), counts: map[channelKind]int{}, floor: make(chan struct{}, 1)}
 		c.subscriber.Subscription = c.server.hub.Open(c.subscriber)
 		c.takeFloor()
+		c.subscriber.inbox.reader.Store(c.subscriber)
 	}
 	return c.subscriber
 }
 
 func (c *conn) endSubscription() {
+	c.stopTracking()
 	if s := c.subscriber; s != nil {
+		s.inbox.reader.Store(nil)
 		if s.leave(); s.inBatch {
 			<-s.floor
 		}
@@ -63,21 +73,40 @@ func (c *conn) takeFloor() {
 			c.stream.gather(stallNotice, maxBacklogBytes)
 		}
 	}
-	c.reviewLogin()
-	c.writeMessages()
+	if !c.midReply {
+		c.reviewLogin()
+		c.writeMessages()
+	}
+}
+
+// lendFloor comes before a wait, and reports whether retakeFloor must take it again afterwards.
+func (c *conn) lendFloor() (lent bool) {
+	if c.subscriber == nil || c.midReply || !c.subscriber.inBatch || len(c.out.Buf)+c.stream.replies.size() > 0 {
+		return false
+	}
+	c.yieldFloor()
+	return !c.subscriber.inBatch
+}
+
+func (c *conn) retakeFloor(lent bool) {
+	if lent {
+		c.takeFloor()
+	}
 }
 
 // yieldFloor follows a batch, unless that has left a reply unfinished.
 func (c *conn) yieldFloor() {
 	if s := c.subscriber; s != nil && s.inBatch && len(c.stream.kept) == 0 && !c.done {
 		s.inBatch, s.protocol, s.token = false, c.out.Dialect, c.login.token
+		s.listens = s.channels() > 0
 		c.updateCard()
 		<-s.floor
 	}
 }
 
-// writeMessages puts the messages that have come so far among the replies.
+// writeMessages puts the messages and invalidations that have come so far among the replies.
 func (c *conn) writeMessages() {
+	c.writeInvalidations()
 	defer c.subscriber.Return()
 	for left := c.subscriber.Waiting(); left > 0 && c.login.access != auth.None; {
 		messages := c.subscriber.Borrow(flushBytes)
@@ -95,7 +124,12 @@ const pieceBytes = 16 << 10
 // messages calls flush, which must empty the buffer, whenever that has a piece.
 func (o *output) messages(all []*pubsub.Message, flush func()) {
 	for _, m := range all {
-		o.push(string(kindOf(m.Channel)) + "message")
+		if m.Matched.Pattern {
+			o.push("pmessage", 3)
+			o.Text(m.Matched.Name)
+		} else {
+			o.push(string(kindOf(m.Channel))+"message", 2)
+		}
 		o.Text(m.Channel.Name)
 		o.Header('$', int64(len(m.Payload)))
 		rest := m.Payload
@@ -136,14 +170,20 @@ func (s *subscriber) send() {
 		}
 		o.Buf = o.Buf[:0]
 	}
-	for messages := s.Borrow(flushBytes); len(messages) > 0; messages = s.Borrow(flushBytes) {
+	for o.Dialect = s.protocol; !s.left.Load(); {
 		if authorize := s.server.opts.Authorize; authorize != nil && authorize(s.token).Access == auth.None {
 			s.End(&route.Error{Refusal: *errBadToken})
 			return
 		}
-		o.Dialect = s.protocol
+		o.invalidations(s.inbox, s.listens, flush)
+		messages := s.Borrow(flushBytes)
 		o.messages(messages, flush)
-		flush()
+		if len(o.Buf) > 0 {
+			flush()
+		}
+		if len(messages) == 0 {
+			return
+		}
 	}
 }
 

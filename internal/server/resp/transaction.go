@@ -105,7 +105,7 @@ func (t *transaction) runReads(ctx context.Context, l *lane) *wire.Refusal {
 	rows, rest := fetchedOf(t.fetches, r.rows), r.rows[len(t.fetches):]
 	for i, s := range t.steps {
 		own := &t.results[i]
-		own.shard = t.shard
+		own.shard, own.position = t.shard, r.position
 		if s.queries != nil {
 			own.rows, rest = rest[:len(s.keys)], rest[len(s.keys):]
 			continue
