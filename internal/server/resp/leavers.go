@@ -66,6 +66,8 @@ type leavers struct {
 	spent   int     // Of the list.
 	last    rank
 
+	hangUpLook, inputLook kernelLook
+
 	overtaken     map[tagHash]rank // The leavers up to this rank may no longer write the tag.
 	overtakenUpTo rank             // The same, for every tag.
 
@@ -213,9 +215,10 @@ func (s *seat) queue(j *job, n int) {
 // start notes that claimed writes may reach the cluster, and returns the leavers ahead of them. Unless it refuses, end must follow.
 func (s *seat) start(tags []tagHash) (ahead []*seat, _ *wire.Refusal) {
 	v := s.of
+	me := v.hangUpLook.join()
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.hangUps.Collect(v.enlist)
+	v.hangUpLook.ask(me, func() { v.hangUps.Collect(v.enlist) })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
