@@ -112,7 +112,9 @@ func wantMembers(t *testing.T, client *cascade.Client, want row, there []cascade
 		must(t, err)
 		got = append(got, member)
 	}
-	slices.SortFunc(got, func(a, b cascade.Member) int { return strings.Compare(a.Name, b.Name) })
+	if want.Type != cascade.TypeList {
+		slices.SortFunc(got, func(a, b cascade.Member) int { return strings.Compare(a.Name, b.Name) })
+	}
 	if fmt.Sprint(got) != fmt.Sprint(want.Members) {
 		t.Errorf("%q has the members %v, want %v", want.Key, got, want.Members)
 	}

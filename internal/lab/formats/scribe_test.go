@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -17,7 +18,7 @@ const counterKey = "counter"
 type row struct {
 	Key, Value []byte
 	Type       cascade.Type     `json:",omitempty"`
-	Members    []cascade.Member `json:",omitempty"` // By name, which in a sorted set is also by score.
+	Members    []cascade.Member `json:",omitempty"` // By name, which in a sorted set is also by score. A list is in order.
 	Version    cascade.Position // Zero if it was deleted.
 	ExpiresAt  time.Time
 }
@@ -106,6 +107,9 @@ func (s *scribe) dropFirst(key string, round int) {
 func (s *scribe) writeEveryKind(round int) {
 	s.writeStrings(round)
 	s.writeCollections(round)
+	if *release == "" { // No release has them yet.
+		s.writeLists(round)
+	}
 	s.writeLifetimes(round)
 	tag, err := s.client.Tag(s.t.Context(), homeRegion, homedUser)
 	must(s.t, err)
@@ -157,6 +161,31 @@ func (s *scribe) writeCollections(round int) {
 		s.add(fmt.Sprint(kind, " of round ", round), kind, round, largeCount)
 		s.add(fmt.Sprint(kind, " replaced ", round+1), kind, round, largeCount)
 		s.put(fmt.Sprint(kind, " replaced ", round), []byte("now a string"), time.Time{})
+	}
+}
+
+// writeLists pushes values, pops the first, and removes the last but one. That leaves a gap in a large list.
+func (s *scribe) writeLists(round int) {
+	for _, count := range []int{smallCount, growingCount, largeCount} {
+		key := fmt.Sprint("list", count)
+		r, next, values := s.rows[key], 0, make([][]byte, count)
+		if n := len(r.Members); n > 0 {
+			next, _ = strconv.Atoi(r.Members[n-1].Name)
+			next++
+		}
+		for i := range values {
+			values[i] = fmt.Appendf(nil, "\x00value %d of %03d", round, i)
+			r.Members = append(r.Members, cascade.Member{Name: strconv.Itoa(next + i), Value: values[i]})
+		}
+		ops := []cascade.Op{cascade.PushOp(key, cascade.Right, values), cascade.PopOp(key, cascade.Left, 1)}
+		if r.Members = r.Members[1:]; count == largeCount {
+			ops = append(ops, cascade.CommandOp([]string{"LREM", key, "1", string(values[count-2])}))
+			r.Members = slices.Delete(r.Members, len(r.Members)-2, len(r.Members)-1)
+		}
+		w, err := s.client.Batch(s.t.Context(), ops...)
+		must(s.t, err)
+		r.Key, r.Type, r.Version = []byte(key), cascade.TypeList, w.Position
+		s.rows[key] = r
 	}
 }
 

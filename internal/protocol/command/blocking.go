@@ -17,15 +17,20 @@ import (
 type Wait struct {
 	Keys    [][]byte // It goes on once one of these holds something of the Type.
 	Type    shard.Type
+	Count   int           // The most that it takes at once.
 	Timeout time.Duration // Zero sets no limit.
 }
 
 // Wait takes a call that Blocks, and that the engine has accepted.
 func (c Call) Wait() Wait {
-	w := Wait{Keys: c.Keys, Type: shard.TypeList}
+	w := Wait{Keys: c.Keys, Type: shard.TypeList, Count: 1}
 	w.Timeout, _ = c.timeout()
 	if c.Command.Keys == TwoKeys {
 		w.Keys = c.Keys[:1]
+	}
+	if n := len(c.Arguments); c.Command.Keys == TimeoutAndCountedKeys && Is(c.Arguments[n-2], "count") {
+		w.Count, _ = parseCount(c.Arguments[n-1], 1)
+		w.Count = min(w.Count, shard.MaxWriteVisits)
 	}
 	if strings.HasPrefix(c.Name, "bz") {
 		w.Type = shard.TypeSortedSet

@@ -150,6 +150,16 @@ func TestIdleWaitersCostNothingAndAPushCallsOnlyTheOldest(t *testing.T) {
 	})
 }
 
+func TestAWaiterThatTakesManyDoesNotTakeAnOlderOnesValue(t *testing.T) {
+	blockingTest(t, func(_ *newsCluster, _ *Server, c *client, block func(string) *client) {
+		one, many, last := block("BLPOP q 0"), block("BLMPOP 0 1 q LEFT COUNT 5"), block("BLPOP q 1")
+		c.play("RPUSH q 1 2 3 => :3")
+		one.gets("['q' '1']")
+		many.gets("['q' ['2' '3']]")
+		last.gets("*-1")
+	})
+}
+
 func TestNothingIsPoppedForAClientThatHasLeft(t *testing.T) {
 	blockingTest(t, func(_ *newsCluster, s *Server, c *client, block func(string) *client) {
 		gone, killed, staying := block("BLPOP q 0\r\nSET behind 1"), block("CLIENT SETNAME victim\r\nBLPOP q 0"), block("BLPOP q 0")

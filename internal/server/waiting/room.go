@@ -54,7 +54,7 @@ func (r *Room) Waiters() int {
 type line struct {
 	key     string
 	waiters list.List // Oldest first. One that has been called keeps its place.
-	called  int       // Those that this line has called, and that have not yet reported.
+	called  int       // The members that those may take whom this line has called, and who have not yet reported.
 
 	news    command.KeyNews
 	unknown bool           // The key may hold anything, and news says nothing.
@@ -64,7 +64,7 @@ type line struct {
 	listening
 }
 
-// review calls as many waiters as the key has members for.
+// review calls the oldest waiters that the key has members for. They try side by side, so none is called who could take an older one's share.
 func (l *line) review() {
 	members := l.news.Size
 	if l.unknown {
@@ -72,11 +72,15 @@ func (l *line) review() {
 	}
 	for e := l.waiters.Front(); e != nil && l.at > l.emptyAt && l.called < members; e = e.Next() {
 		w, _ := e.Value.(*Waiter)
-		if w.caller == nil && (l.unknown || l.news.Type == w.wants) {
-			w.caller = l
-			l.called++
-			w.wake()
+		if w.caller != nil || !l.unknown && l.news.Type != w.wants {
+			continue
 		}
+		if l.called > 0 && l.called+w.count > members {
+			return
+		}
+		w.caller = l
+		l.called += w.count
+		w.wake()
 	}
 }
 
@@ -84,6 +88,7 @@ func (l *line) review() {
 type Waiter struct {
 	room   *Room
 	wants  shard.Type
+	count  int
 	wake   func()
 	bytes  int
 	lines  []*line
@@ -94,7 +99,7 @@ type Waiter struct {
 // Enter adds a command of some size, whose keys are in one shard and were all empty at a position. The room runs wake
 // with each call, which may come at once. That must not block, and never runs once Leave has returned.
 func (r *Room) Enter(id shard.ID, wait command.Wait, bytes int, emptyAt shard.Position, wake func()) (*Waiter, *wire.Refusal) {
-	w := &Waiter{room: r, wants: wait.Type, wake: wake, bytes: 2*bytes + len(wait.Keys)*keyOverhead}
+	w := &Waiter{room: r, wants: wait.Type, count: wait.Count, wake: wake, bytes: 2*bytes + len(wait.Keys)*keyOverhead}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if w.bytes > r.freeBytes {
@@ -139,7 +144,7 @@ func (w *Waiter) foundEmpty(at shard.Position) {
 
 func (w *Waiter) endCall() {
 	if w.caller != nil {
-		w.caller.called--
+		w.caller.called -= w.count
 		w.caller = nil
 	}
 	for _, l := range w.lines {
@@ -154,7 +159,7 @@ func (w *Waiter) Leave(poppedAt shard.Position) {
 	defer r.mu.Unlock()
 	// The news of that pop is still to come, so an estimate will do. With several keys, the pop may have been of another.
 	if l := w.lines[0]; len(w.lines) == 1 && l.listener != nil && poppedAt > l.at {
-		l.news.Size, l.unknown = max(l.news.Size-1, 0), false
+		l.news.Size, l.unknown = max(l.news.Size-w.count, 0), false
 	}
 	for i, l := range w.lines {
 		l.waiters.Remove(w.places[i])
