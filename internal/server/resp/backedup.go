@@ -96,14 +96,9 @@ func (v *leavers) noteInput(id link.WatchID) {
 // It reports whether they must wait for proof that their own client is there.
 func (s *seat) claim(flights []*flight) (needProof bool) {
 	v := s.of
-	me := v.inputLook.join()
-	v.mu.Lock()
+	v.lockBehindArrivals()
 	defer v.mu.Unlock()
-	v.inputLook.ask(me, func() {
-		v.awaitArrivals()
-		v.inputs.Collect(v.noteInput)
-	})
-	if len(v.backedUp) > 0 {
+	if v.inputs.Collect(v.noteInput); len(v.backedUp) > 0 {
 		v.hangUps.Collect(v.enlist)
 	}
 	for _, p := range flights {

@@ -66,9 +66,9 @@ func (d *door) waiting() int { return d.inHand + d.queue.Len() }
 
 func (d *door) passed() bool { return d.done < d.passedTo }
 
-// awaitArrivals returns once the connections that have come so far have their seats, or have been passed.
-// It needs the lock, and releases it while it waits.
-func (v *leavers) awaitArrivals() {
+// lockBehindArrivals takes the lock once the connections that have come so far have their seats, or have been passed.
+func (v *leavers) lockBehindArrivals() {
+	v.mu.Lock()
 	for _, d := range v.doors {
 		var graceOver <-chan time.Time
 		end, late := d.done+d.waiting(), false

@@ -66,8 +66,6 @@ type leavers struct {
 	spent   int     // Of the list.
 	last    rank
 
-	hangUpLook, inputLook kernelLook
-
 	overtaken     map[tagHash]rank // The leavers up to this rank may no longer write the tag.
 	overtakenUpTo rank             // The same, for every tag.
 
@@ -215,10 +213,9 @@ func (s *seat) queue(j *job, n int) {
 // start notes that claimed writes may reach the cluster, and returns the leavers ahead of them. Unless it refuses, end must follow.
 func (s *seat) start(tags []tagHash) (ahead []*seat, _ *wire.Refusal) {
 	v := s.of
-	me := v.hangUpLook.join()
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.hangUpLook.ask(me, func() { v.hangUps.Collect(v.enlist) })
+	v.hangUps.Collect(v.enlist)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
