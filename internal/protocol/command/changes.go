@@ -140,15 +140,24 @@ func (c *Change) gather(effect shard.Effect) {
 		*c = Change{Whole: true}
 	case len(name) <= hashBytes || name[0] == placeMark:
 	case effect.Kind == shard.DeleteElement && isListElement(name):
-		c.Removed = append(c.Removed, ListMember(int64(placeIn(name)), nil).Name)
+		c.remove(ListMember(int64(placeIn(name)), nil).Name)
 	case effect.Kind == shard.DeleteElement:
-		c.Removed = append(c.Removed, itemOf(name, nil).name)
+		c.remove(itemOf(name, nil).name)
 	default:
 		member, _ := MemberOf(name, effect.Value)
 		c.Members = append(c.Members, member)
 		if last := len(c.Removed) - 1; name[0] == hashMark && last >= 0 && bytes.Equal(c.Removed[last], member.Name) {
 			c.Removed = c.Removed[:last] // A field moves when its lifetime changes.
 		}
+	}
+}
+
+// remove takes a member out of a whole change, which has stored it before. Readers drop the Removed first, and so would keep it.
+func (c *Change) remove(name []byte) {
+	if c.Whole {
+		c.Members = slices.DeleteFunc(c.Members, func(m Member) bool { return bytes.Equal(m.Name, name) })
+	} else {
+		c.Removed = append(c.Removed, name)
 	}
 }
 

@@ -112,3 +112,28 @@ func TestAScanFindsFieldsWhoseLifetimesChangeMeanwhile(t *testing.T) {
 		t.Errorf("the scan has missed %v", missed)
 	}
 }
+
+// A small collection is first stored member by member, and then changed.
+func TestAChangeThatEnlargesShowsEachMemberOnce(t *testing.T) {
+	for _, test := range []struct{ first, second, want string }{
+		{"hset k a 1 b 2", "hpexpireat k 9 fields 1 a", "b:0 a:9"},
+		{"hset k a 1 b 2", "cs.hput k c 3 9 a 1 1", "b:0 c:9"},
+		{"rpush k a b c", "cs.ldel k 1", "0:0 2:0"},
+	} {
+		c := newCollections()
+		c.writeAt(2, test.first)
+		c.writeAt(2, test.second)
+		var shown []string
+		for change := range Changes(c.pending[len(c.pending)-1]) {
+			for _, m := range change.Members {
+				shown = append(shown, fmt.Sprintf("%s:%d", m.Name, m.ExpiresAt))
+			}
+			if !change.Whole || len(change.Removed) > 0 {
+				t.Errorf("%s: the change is not whole, or removes %q", test.second, change.Removed)
+			}
+		}
+		if got := strings.Join(shown, " "); got != test.want {
+			t.Errorf("%s: a feed shows %s, want %s", test.second, got, test.want)
+		}
+	}
+}
