@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -112,16 +113,24 @@ const quotaPatience = time.Second
 func (c *conn) spendQuota(p *ticket) bool {
 	writes := 0
 	for _, j := range p.jobs {
-		writes += len(j.step.ops)
+		for i := range j.step.ops {
+			if kind := j.step.ops[i].Kind; kind != shard.OpCheck && kind != shard.OpRead {
+				writes++
+			}
+		}
 	}
 	if writes == 0 {
 		return true
 	}
-	wait, excess := c.login.rights.Spend(writes, quotaPatience)
+	patience := quotaPatience
+	if p.laterPart { // If that were refused, each repeat of the command would spend the quota on its first part again.
+		patience = math.MaxInt64
+	}
+	wait, excess := c.login.rights.Spend(writes, patience)
 	if wait == 0 && excess == nil {
 		return true
 	}
-	due := clock.Now().Add(wait)
+	due := clock.Now().Add(min(wait, quotaPatience))
 	c.settle()
 	if excess == nil {
 		c.pause()

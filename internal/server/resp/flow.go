@@ -76,6 +76,8 @@ type ticket struct {
 	reply   func(*output)
 	arrival shard.Instant
 
+	laterPart bool // It goes on with a command that runs in parts.
+
 	commandBytes int
 	valueBytes   int // That its jobs have read.
 	// A flight leaves its memory with its last command, as a lease or as a part of flow.answerBytes.

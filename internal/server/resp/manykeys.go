@@ -82,7 +82,7 @@ func (c *conn) deleteInParts(cmd *handler, all keyList) {
 	order, sum := c.order, deletionSum{}
 	c.shared.end()
 	c.order = withinShards
-	for len(all) > 0 && sum.refusal == nil && !c.done {
+	for part := 0; len(all) > 0 && sum.refusal == nil && !c.done; part++ {
 		var keys [][]byte
 		keys, all = all.cut(shard.MaxBatchKeys)
 		jobs, bad := c.splitDeletes(c.planPart(cmd, keys).Ops)
@@ -91,7 +91,7 @@ func (c *conn) deleteInParts(cmd *handler, all keyList) {
 			break
 		}
 		c.commandBytes = len(keys) * keyBytes
-		c.push(&ticket{jobs: jobs, reply: func(*output) { sum.add(jobs) }})
+		c.push(&ticket{jobs: jobs, laterPart: part > 0, reply: func(*output) { sum.add(jobs) }})
 	}
 	c.settle()
 	c.order = order
