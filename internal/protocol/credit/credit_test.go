@@ -83,6 +83,7 @@ func TestNewWritesWaitForAPrimaryThatIsSlowAfterAnOutage(t *testing.T) {
 	const load, outage, links = capacity / 3, 4, 6
 	m := newModel(links)
 	m.now = m.now.Add(outage * time.Second)
+	m.changedAt = m.now
 	for i := range load * outage {
 		m.offer(m.links[i%links], time.Duration(i)*time.Second/time.Duration(load))
 	}
@@ -291,6 +292,41 @@ func TestNewWritesGoBeforeTheBacklogsOfOtherLinks(t *testing.T) {
 	}
 }
 
+// Members that were only stopped go on with the same sync set.
+func TestNewWritesWaitForAPrimaryThatIsSlowAfterAStop(t *testing.T) {
+	const load, stop = capacity / 3, 4
+	m := newModel(6)
+	m.run(load, 5)
+	m.busyUntil = m.now.Add(stop * time.Second)
+	m.run(load, stop)
+	m.perWrite *= 6
+	from, _ := m.run(load, 5)
+	m.perWrite /= 6
+	_, to := m.run(load, 15)
+	m.run(0, 2)
+	if fresh := m.sum(from, to); fresh.confirmed != fresh.offered {
+		t.Errorf("got %+v", fresh)
+	}
+}
+
+// Clients whose forwarder is slow take their late writes, and their share of the flood, to another.
+func TestALinkThatJoinsAFloodWithLateWritesRefusesInTime(t *testing.T) {
+	m := newModel(12)
+	usual := 6
+	m.linkOf = func() *modelLink { return m.links[m.random.IntN(usual)] }
+	m.run(capacity/3, 5)
+	m.run(5*capacity, 3)
+	for i := range 600 {
+		m.offer(m.links[usual+i%usual], 1200*ms)
+	}
+	usual = len(m.links)
+	from, to := m.run(5*capacity, 12)
+	m.run(0, 13)
+	if got := m.sum(from+3, to); got.inTime < got.confirmed*9/10 || got.refusedLate+got.timedOut > got.offered/100 {
+		t.Errorf("got %+v", got)
+	}
+}
+
 // A forwarder that has stalled finds late writes, and no recent confirmation.
 func TestALinkThatTakesAFloodForAnOutageGetsNoMoreThanItsShare(t *testing.T) {
 	const links = 6
@@ -351,6 +387,7 @@ func TestABacklogUsesTheRoomThatASlowPrimaryHas(t *testing.T) {
 		m.perStep, m.perWrite, m.hidden = 40*ms, 120*time.Microsecond, 400*ms
 		m.linkOf = func() *modelLink { return m.links[m.random.IntN(6)] }
 		m.now = m.now.Add(outage * time.Second)
+		m.changedAt = m.now
 		for i := range load * outage {
 			m.offer(m.links[i%links], time.Duration(i)*time.Second/load)
 		}

@@ -111,13 +111,19 @@ func (q *Queue) Add(w Write, now shard.Instant) Ticket {
 	return Ticket{}
 }
 
-// addLate also decides whether there has been an outage. A flood has late writes too. But its primary confirms
-// others, or has stopped for a moment in the middle of it.
+// addLate also decides whether there has been an outage. A flood has late writes too, and a sender that is new
+// or starved may have had no confirmation lately. So the sync set must have changed, or the primary have long confirmed nothing.
 func (q *Queue) addLate(w waiter, now shard.Instant) {
 	heap.Push(&q.late, w)
-	if len(q.late) >= leastBacklog && !q.Delivers(now) && !q.shedding(now) {
+	stopped := q.changed(now) || q.Refusing(now) || q.overdue(now) > outageAfter
+	if stopped && len(q.late) >= leastBacklog && !q.Delivers(now) && !q.shedding(now) {
 		q.backlogUntil = max(q.backlogUntil, min(w.deadline, now.Add(longestBacklog)))
 	}
+}
+
+// changed reports that the sync set has changed so lately that a backlog may be left.
+func (q *Queue) changed(now shard.Instant) bool {
+	return q.changedAt != 0 && now.Sub(q.changedAt) < longestBacklog
 }
 
 // shedding reports a flood that no outage explains. Whatever cannot be in time is then refused.

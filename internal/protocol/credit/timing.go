@@ -17,6 +17,8 @@ const (
 	standsAfter = 500 * time.Millisecond
 	// A primary that has confirmed nothing for stalledAfter, beyond its usual commit, has stopped.
 	stalledAfter = 800 * time.Millisecond
+	// After outageAfter it has had an outage. A full machine alone can hold up a link for most of that.
+	outageAfter = 2 * time.Second
 
 	// A write's time from its step to its commit is no queue, up to mostCommit. Beyond that a member must be falling behind.
 	mostCommit = time.Second

@@ -103,8 +103,14 @@ func (w *Window) stands() bool {
 }
 
 // stalled reports that the primary has stopped confirming writes.
-func (w *Window) stalled(now shard.Instant) bool {
-	return w.owedSince != 0 && now.Sub(w.owedSince) > stalledAfter+w.granted.Commit
+func (w *Window) stalled(now shard.Instant) bool { return w.overdue(now) > stalledAfter }
+
+// overdue returns for how long a confirmation has been due, beyond the usual commit.
+func (w *Window) overdue(now shard.Instant) time.Duration {
+	if w.owedSince == 0 {
+		return 0
+	}
+	return now.Sub(w.owedSince) - w.granted.Commit
 }
 
 // Delivers reports that the primary has lately confirmed a write.
@@ -203,8 +209,7 @@ func (q *Queue) Confirmed(t Ticket, now shard.Instant) {
 // primary's queue with their backlogs. A link whose new writes wait accepts a longer one, which closes the others' windows.
 // A starved sender may take a flood for an outage, so there must also have been a change of the sync set.
 func (q *Queue) acceptedQueue(now shard.Instant) time.Duration {
-	changed := q.changedAt != 0 && now.Sub(q.changedAt) < longestBacklog
-	if changed && now < q.backlogUntil && q.hasPromptBefore(now.Add(-creditWait)) {
+	if q.changed(now) && now < q.backlogUntil && q.hasPromptBefore(now.Add(-creditWait)) {
 		return urgentQueue
 	}
 	return keptQueue
