@@ -12,6 +12,7 @@ import (
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // defaultSeeds are the first three nodes of a default dev cluster, so that commands
@@ -74,4 +75,14 @@ func (f *clusterFlag) router(ctx context.Context) (*route.Router, error) {
 	}
 	router, err := route.Dial(ctx, route.Seeds(f.seeds()), route.Options{Credentials: credentials, Operator: true})
 	return router, f.explain(err)
+}
+
+// surveyRouter is router for a command that asks the nodes how they are. They refuse a confined token, which would look like an outage.
+func (f *clusterFlag) surveyRouter(ctx context.Context) (*route.Router, error) {
+	router, err := f.router(ctx)
+	if err == nil && router.Within() != nil {
+		router.Close()
+		return nil, wire.Refuse(wire.NoPerm, "a confined token cannot see the state of the cluster")
+	}
+	return router, err
 }

@@ -35,7 +35,7 @@ longer --timeout.`,
 		end := time.Now().Add(*timeout)
 		ctx, cancel := context.WithDeadline(cmd.Context(), end.Add(-locateLeastSpare))
 		defer cancel()
-		router, err := cluster.router(ctx)
+		router, err := cluster.surveyRouter(ctx)
 		if err != nil {
 			return err
 		}

@@ -19,7 +19,7 @@ Without --json, exits with 5 if some shard refuses writes or reads.`,
 	cluster := newClusterFlag(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print JSON, with every node and shard")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		router, err := cluster.router(cmd.Context())
+		router, err := cluster.surveyRouter(cmd.Context())
 		if err != nil {
 			return err
 		}

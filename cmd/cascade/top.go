@@ -32,7 +32,7 @@ a shard are counted. Reads and keys are estimated from a sample, which a longer
 			return fmt.Errorf("--interval must be from %v to %v, not %v", minTopInterval, maxTopInterval, *interval)
 		}
 		ctx, out := cmd.Context(), cmd.OutOrStdout()
-		router, err := cluster.router(ctx)
+		router, err := cluster.surveyRouter(ctx)
 		if err != nil {
 			return err
 		}

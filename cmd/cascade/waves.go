@@ -36,9 +36,9 @@ nothing once every node has restarted. The file keeps the progress of one rollin
 			return errors.New("--next needs the name of a file")
 		}
 		deadline := time.Now().Add(*patience)
-		router, err := cluster.router(cmd.Context())
+		router, err := cluster.surveyRouter(cmd.Context())
 		for *file != "" && errors.Is(err, cascade.ErrUnavailable) && time.Now().Before(deadline) && clock.Sleep(cmd.Context(), wavePoll) == nil {
-			router, err = cluster.router(cmd.Context()) // The last wave may have held every node in --addr.
+			router, err = cluster.surveyRouter(cmd.Context()) // The last wave may have held every node in --addr.
 		}
 		if err != nil {
 			return err

@@ -149,7 +149,9 @@ func TestAConfinedTokenReachesNoOtherKey(t *testing.T) {
 		if must(t, err); response.StatusCode != http.StatusForbidden {
 			t.Errorf("the dashboard answers %s with %s", token.name, response.Status)
 		}
-		expect(t, "an export", run(t, "export", "--addr", s.Addr(), "--credentials", s.Master.Client(token.name)), "NOPERM")
+		for _, name := range []string{"export", "status", "top"} {
+			expect(t, name, run(t, name, "--addr", s.Addr(), "--credentials", s.Master.Client(token.name)), "NOPERM")
+		}
 	}
 	s.checkUntouched(t)
 	checkFeedsAndQuota(t, s)
