@@ -1,7 +1,8 @@
 package replica
 
 import (
-	"slices"
+	"cmp"
+	"container/list"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -27,43 +28,68 @@ type Jobs interface {
 // JobRest is how many times as long as it works a job rests, unless it is hurried.
 const JobRest = 3
 
-// JobList is the order of jobs, for an implementation of Jobs.
-type JobList struct{ waiting []*listedJob }
+// JobList is the order of jobs, for an implementation of Jobs. A restart gives every shard one, so no method searches it.
+type JobList struct {
+	hurried, others list.List // Of *ListedJob, each in order of arrival.
+	byShard         map[shard.ID]*list.Element
+}
 
-type listedJob struct {
+// ListedJob is a job in a JobList.
+type ListedJob struct {
 	Job
-	shard   shard.ID
-	hurried bool
+	shard shard.ID
+	queue *list.List
 }
 
 // StartJob implements Jobs.
 func (l *JobList) StartJob(id shard.ID, job Job) {
 	l.StopJob(id)
-	l.waiting = append(l.waiting, &listedJob{Job: job, shard: id})
+	l.push(&ListedJob{Job: job, shard: id}, &l.others)
+}
+
+func (l *JobList) push(job *ListedJob, queue *list.List) {
+	if l.byShard == nil {
+		l.byShard = make(map[shard.ID]*list.Element)
+	}
+	job.queue, l.byShard[job.shard] = queue, queue.PushBack(job)
+}
+
+// jobOf returns nil if the shard has none.
+func (l *JobList) jobOf(id shard.ID) *ListedJob {
+	if place := l.byShard[id]; place != nil {
+		return place.Value.(*ListedJob)
+	}
+	return nil
 }
 
 // HurryJob implements Jobs.
 func (l *JobList) HurryJob(id shard.ID) {
-	for _, j := range l.waiting {
-		j.hurried = j.hurried || j.shard == id
+	if job := l.jobOf(id); job != nil && job.queue != &l.hurried {
+		l.StopJob(id)
+		l.push(job, &l.hurried)
 	}
 }
 
 // StopJob implements Jobs.
 func (l *JobList) StopJob(id shard.ID) {
-	l.waiting = slices.DeleteFunc(l.waiting, func(j *listedJob) bool { return j.shard == id })
+	if job := l.jobOf(id); job != nil {
+		job.queue.Remove(l.byShard[id])
+		delete(l.byShard, id)
+	}
 }
 
 // Next returns the job whose piece is due, or nil.
-func (l *JobList) Next() (_ *Job, hurried bool) {
-	if len(l.waiting) == 0 {
+func (l *JobList) Next() (_ *ListedJob, hurried bool) {
+	first := cmp.Or(l.hurried.Front(), l.others.Front())
+	if first == nil {
 		return nil, false
 	}
-	j := l.waiting[max(0, slices.IndexFunc(l.waiting, func(j *listedJob) bool { return j.hurried }))]
-	return &j.Job, j.hurried
+	return first.Value.(*ListedJob), l.hurried.Len() > 0
 }
 
-// Remove takes a job that Next has returned, after its last piece.
-func (l *JobList) Remove(job *Job) {
-	l.waiting = slices.DeleteFunc(l.waiting, func(j *listedJob) bool { return &j.Job == job })
+// Remove takes a job that Next has returned, after its last piece. Its shard may have another by then.
+func (l *JobList) Remove(job *ListedJob) {
+	if l.jobOf(job.shard) == job {
+		l.StopJob(job.shard)
+	}
 }

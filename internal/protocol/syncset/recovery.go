@@ -119,7 +119,9 @@ func (s *Set) onReport(from *peer.Peer, m *wire.Report) {
 	s.onTailReport(from, m)
 	if s.recovery != nil && m.Epoch == s.copy.Config().Epoch {
 		if _, member := s.copy.Config().Listed(from.ID); member && s.recovery.reports[from.ID].at == 0 {
-			s.node.ReviewSoon()
+			if !s.cohort.large() { // The reports of a large one come in many steps.
+				s.node.ReviewSoon()
+			}
 			s.cohort.lead.compare(from.ID, m.Last, s.host.Self.Node, s.copy.Last())
 			for _, third := range s.copy.Config().Members {
 				if r := s.recovery.reports[third.Node]; r.at != 0 {
