@@ -110,6 +110,9 @@ func (s *slice) inject(fault string, crowd float64) {
 				}
 			}
 		case fault == "blackout":
+			if p := n.process; p != nil {
+				n.disk.seats = p.core.Seats() // A real node saves them soon after each change.
+			}
 			n.cutPower(false)
 			s.after(4*time.Second+s.upTo(2500*time.Millisecond), n.start)
 		}
