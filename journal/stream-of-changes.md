@@ -37,3 +37,6 @@ The same path mends a race that no margin could close. The target expires keys b
 |---|---|
 | `cascade verify` with 20 random faults in 60 s, while the stream was killed every 2 to 10 s | 61,985 lines, which went back 48 times. The copy equalled an export of 23,306 keys. |
 | 16 shards into 256, under 2,000 writes a second and three kinds of load, with a node of each cluster killed, all on two cores | The lag was 0.1 to 0.4 s. The import ended 2.4 s after its interrupt, and both exports had the same 199,201 rows. |
+| `cascade verify --scenario interrupted-move`, with the stream killed in the same way | 23,217 lines, with lists among them. The copy equalled an export of 9,339 keys. |
+| 8 shards whose logs had been trimmed, with an encrypted archive | Without `--archive` the stream ended with its error. With it, the copy equalled an export. |
+| A backlog of 852,710 changes of 200 bytes in 86 shards, with the stream and four nodes on the same two cores of a busy machine, three times | 503,000 to 574,000 changes a second. Each took 1.5 to 1.8 µs of the stream and 1.1 to 1.3 µs of the nodes. |
