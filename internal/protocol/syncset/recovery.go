@@ -157,10 +157,10 @@ func (s *Set) reviewRecovery() {
 		default:
 			asked, r.widenedAt = s.informants(), cmp.Or(r.widenedAt, s.host.Now)
 		}
-		if r.asks++; r.watermark == nil && !waits {
+		if r.asks++; r.watermark == nil && !waits && !s.expectsToBeReplaced() {
 			s.host.Witness.Watermark(s.copy.ID, shard.Point{})
 		}
-		if !waits && s.hasTurnToRepeat() {
+		if !waits && s.host.Now.Sub(r.beganAt) > recoveryGrace && s.hasTurnToRepeat() {
 			s.host.Witness.ReadWitnesses(s.copy.ID, config.Epoch) // The answer shows if an operator has stored a later config.
 		}
 		s.ask(&r.inquiry, asked, func(node shard.NodeID) bool {
@@ -206,6 +206,17 @@ func (s *Set) allHaveRestarted() bool {
 		p := s.host.Peers.Get(m.Node)
 		return p.Member() == m || !p.Answers(reportLife)
 	})
+}
+
+// expectsToBeReplaced reports that a recovery has just begun, and that the config's primary runs. That one is about to
+// replace the config, so reading its witnesses and watermark would only slow a store that every group is calling.
+func (s *Set) expectsToBeReplaced() bool {
+	if s.recovery == nil || s.host.Now.Sub(s.adoptedAt) > recoveryGrace {
+		return false
+	}
+	primary := s.copy.Config().Primary()
+	p := s.host.Peers.Get(primary.Node)
+	return p.Member() == primary && p.Answers(reportLife)
 }
 
 // anotherMayGoFirst reports that some member has the better claim to the shard, or is away and must be waited for.
