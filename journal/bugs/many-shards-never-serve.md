@@ -14,3 +14,5 @@ But every shard still has its own claim and its own records in the control store
 With [a sieve before the index](../index-after-a-restart.md#a-sieve-first), the longest write gap of those 1,024 shards fell from 21 and 26 s to 14 and 16, under two seeds. One claim and one record for a cohort are still not built. Four real nodes with 16,384 shards, on four processors of a busy host, last took 4.7 s for a failover and 14.3 s for a restart.
 
 **Test.** `TestTheMostShardsThatTheFlagsAllowAreServed` is expected to fail. On four processors of their own, three nodes start within its 30 s, so it also kills the primary. Whether writes then resume within 10 s depends on the machine. They must within two minutes more. `TestALongTickLeavesAsLongToOtherSteps` covers the ticks.
+
+A [quicker recovery](../timeline-of-a-restart.md) has not changed that. The restart still takes 13 to 15 s, in eight waves of 2,048 shards.
