@@ -193,12 +193,12 @@ func (c *Client) countQuiet(w Write, change int) {
 }
 
 // End comes before a write's reply, with the position of its entry, or zero if it has none that is known.
-// It returns once Take has all that the write has invalidated. That may take a moment if the client has cached one of its keys.
+// It returns once Take has all that the write has invalidated. That may take a moment if one of its keys is cached.
 func (c *Client) End(w Write, position shard.Position) {
 	t := c.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if f := t.feeds[w.Shard]; f != nil && position != 0 && f.reached() < position && c.mayHave(f, w) {
+	if f := t.feeds[w.Shard]; f != nil && position != 0 && f.reached() < position && f.concerns(w) {
 		passed, timer := f.await(position), time.NewTimer(coverTime)
 		t.mu.Unlock()
 		select {
@@ -220,13 +220,18 @@ func (c *Client) End(w Write, position shard.Position) {
 	}
 }
 
-// mayHave reports that the client may have cached what a write changes.
-func (c *Client) mayHave(f *feed, w Write) bool {
+// concerns reports that some client may have cached what a write changes. A library may write on one connection and cache on another.
+func (f *feed) concerns(w Write) bool {
 	if w.Wide {
-		return len(c.entries)+len(c.prefixes) > 0
+		return f.readers+len(f.cursors) > 0
 	}
 	return slices.ContainsFunc(w.Keys, func(key []byte) bool {
-		_, has := c.entries[f.entries[string(key)]]
-		return has || c.prefixOf(key) != nil
+		for p := range f.cursors {
+			if (shard.Effect{Kind: shard.Delete, Key: key}).Reaches(p.start) {
+				return true
+			}
+		}
+		e := f.entries[string(key)]
+		return e != nil && len(e.readers) > 0
 	})
 }
