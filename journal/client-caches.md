@@ -25,7 +25,12 @@ A new key is as old as its read until an answer covers it. So tracked reads may 
 
 ## A connection's own writes
 
-Invalidating the named keys at once would miss a script's other keys, and fire for a `SET NX` that failed. The reply instead waits until the feed has passed the write, if the client may have cached one of its keys.
+Invalidating the named keys at once would miss a script's other keys, and fire for a `SET NX` that failed. The reply instead waits until the feed has passed the write, if one of its keys is cached.
+At first only the writer's own keys counted. But valkey-go writes on one connection and caches on another, so the wait now covers every client of the server.
 `NOLOOP` goes by the write's position. Several connections' writes can share an entry, and another's change would then have been hidden, so such a connection's writes get entries of their own.
 
 A connection used to keep its socket to itself for a whole batch. An invalidation could then have waited 4.5 s behind a write in a failover, or for ever behind `BLPOP`. It now lends the socket whenever it waits between two replies.
+
+## What a first read costs
+
+On two busy cores, with keys that were never read before, a `GET` through a gateway took 149 µs of all servers' processor time without tracking, and 451 with it. In pipelines of 32 it took 9 and 54. A key pays that back on its third to sixth hit.

@@ -24,6 +24,7 @@ The floor holds four bytes of a digest and no name, so that an erased field leav
 An evaluation that meets a due hash removes up to 256 fields, and the primary logs that as an entry of its own. If those were all, the write stands. Evaluating it again, as for a due key,
 could go on for ever on a worker while fields keep expiring. The first version put the removals in the write's own entry, and feeds then could not tell an expiry from an `HDEL`.
 The sweep sends large hashes through the same path, since only their heads say what is due, and those may be on disk.
+200,000 fields with one deadline took 3 s, on two cores that four nodes shared. A read of the hash waited that long, and another client at most 222 ms.
 
 ## Imports
 

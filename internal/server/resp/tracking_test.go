@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // In a dialogue, each line starts with the letter of a connection. Those of a and b are to one server, and w to another.
@@ -262,4 +265,18 @@ func TestAGatewayWithoutAProofHasItsClientsDropAll(t *testing.T) {
 	prefixes.expect("the end of the gap", prefixes.receive(), ">['invalidate' _]")
 	eventually(t, "a write commits", func() bool { return keys.do("SET {t}later v") == "+OK" })
 	prefixes.expect("a later change", prefixes.receive(), ">['invalidate' ['{t}later']]")
+}
+
+func TestNamesOfEveryTagNeedARightOfTheirOwn(t *testing.T) {
+	_, addr := newFake().serve(t, Options{Level: atLevel(shard.Level5), Authorize: withoutTerms(func(string) auth.Access { return auth.ReadWrite })})
+	dial(t, addr).play(`
+		AUTH any                             => +OK
+		PSUBSCRIBE *                         => -NOPERM ...
+		PSUBSCRIBE {u*}:news                 => -NOPERM ...
+		PSUBSCRIBE __keyspace@0__:*          => -NOPERM ...
+		SUBSCRIBE __keyevent@0__:expired     => -NOPERM ...
+		CLIENT TRACKING ON BCAST             => -NOPERM ...
+		CLIENT TRACKING ON BCAST PREFIX {u   => -NOPERM ...
+		CLIENT GETREDIR                      => :-1
+		CONFIG SET notify-keyspace-events KA => -ERR Cascade announces only expiries...`)
 }

@@ -17,6 +17,7 @@ for (let round = 1; going; round++) {
   for (const remove of [() => keyv.deleteMany(keys), () => keyv.clear()]) {
     await keyv.setMany(entries);
     assert.deepEqual(await keyv.getMany(keys), entries.map(({ value }) => value));
+    assert.equal((await keyv.getMany([...Array(1500).fill("absent"), keys[0]])).at(-1), entries[0].value);
     await remove();
     assert.deepEqual(await keyv.getMany(keys), absent);
   }
