@@ -27,6 +27,7 @@ A new key is as old as its read until an answer covers it. So tracked reads may 
 
 Invalidating the named keys at once would miss a script's other keys, and fire for a `SET NX` that failed. The reply instead waits until the feed has passed the write, if one of its keys is cached.
 At first only the writer's own keys counted. But valkey-go writes on one connection and caches on another, so the wait now covers every client of the server.
+The two connections still race within that library: it missed an own write 24 times in 5 s here, and 28 times on Valkey.
 `NOLOOP` goes by the write's position. Several connections' writes can share an entry, and another's change would then have been hidden, so such a connection's writes get entries of their own.
 
 A connection used to keep its socket to itself for a whole batch. An invalidation could then have waited 4.5 s behind a write in a failover, or for ever behind `BLPOP`. It now lends the socket whenever it waits between two replies.

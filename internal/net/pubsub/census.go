@@ -3,6 +3,8 @@ package pubsub
 import (
 	"context"
 	"encoding/json"
+	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -78,15 +80,16 @@ func (c *Census) countShard(ctx context.Context, id shard.ID, channels []shard.C
 	for _, channel := range channels {
 		req.Interest.Add = append(req.Interest.Add, channel.Hash())
 	}
-	began := clock.Now()
-	listeners, settledAt, err := c.askAll(ctx, req)
-	if err == nil && settledAt > began {
-		if err = clock.Sleep(ctx, settledAt.Sub(clock.Now())); err == nil {
-			listeners, _, err = c.askAll(ctx, req)
-		}
+	began, nodes := clock.Now(), c.Holders(id)
+	listeners, silent := c.askAll(ctx, req, nodes)
+	if settledAt := c.note(nodes, silent, began); settledAt > began && clock.Sleep(ctx, settledAt.Sub(clock.Now())) == nil {
+		others := slices.DeleteFunc(slices.Clone(nodes), func(node shard.NodeID) bool { return slices.Contains(silent, node) })
+		var more []shard.NodeID
+		listeners, more = c.askAll(ctx, req, others)
+		silent = append(silent, more...)
 	}
-	if err != nil {
-		return nil, err
+	if ctx.Err() != nil || 2*len(silent) >= len(nodes) {
+		return nil, fmt.Errorf("%d of the %d nodes of shard %d have not answered in time", len(silent), len(nodes), id)
 	}
 	counts, own := c.Hub.audiences(id, channels)
 	delete(listeners, own)
@@ -98,22 +101,19 @@ func (c *Census) countShard(ctx context.Context, id shard.ID, channels []shard.C
 	return counts, nil
 }
 
-// askAll returns the newest that any of a shard's nodes knows of each listener, and when those of the silent nodes will have moved.
-func (c *Census) askAll(ctx context.Context, req *wire.Request) (_ map[wire.ListenerID]wire.Listener, settledAt shard.Instant, _ error) {
-	nodes := c.Holders(req.Shard)
+// askAll returns the newest that any of some nodes knows of each listener, and the nodes that have not answered.
+func (c *Census) askAll(ctx context.Context, req *wire.Request, nodes []shard.NodeID) (newest map[wire.ListenerID]wire.Listener, silent []shard.NodeID) {
 	results := make([]route.Result, len(nodes))
 	var asking sync.WaitGroup
 	for i, node := range nodes {
 		asking.Go(func() { results[i] = c.Router.Do(ctx, req, route.Plan{Node: node, Timeout: countPatience}) })
 	}
 	asking.Wait()
-	newest, failures := map[wire.ListenerID]wire.Listener{}, 0
+	newest = map[wire.ListenerID]wire.Listener{}
 	for i, result := range results {
 		var known []wire.Listener
-		answered := result.Err == nil && json.Unmarshal(result.Response.Document, &known) == nil
-		settledAt = max(settledAt, c.note(nodes[i], answered))
-		if !answered {
-			failures++
+		if result.Err != nil || json.Unmarshal(result.Response.Document, &known) != nil {
+			silent = append(silent, nodes[i])
 		}
 		for _, l := range known {
 			if l.Version > newest[l.ID].Version {
@@ -121,31 +121,30 @@ func (c *Census) askAll(ctx context.Context, req *wire.Request) (_ map[wire.List
 			}
 		}
 	}
-	if 2*failures >= len(nodes) {
-		return nil, 0, wire.Refuse(wire.Unavailable, "%d of the %d nodes of shard %d do not answer", failures, len(nodes), req.Shard)
-	}
-	return newest, settledAt, ctx.Err()
+	return newest, silent
 }
 
-// note returns when a node's listeners will have left it, or zero if it has answered.
-func (c *Census) note(node shard.NodeID, answered bool) shard.Instant {
-	const remembered = time.Minute // After that, it may have been back meanwhile.
+// note takes the nodes that were asked at some time. It returns when the listeners of the silent ones will have left them, or zero.
+func (c *Census) note(nodes, silent []shard.NodeID, asked shard.Instant) (settledAt shard.Instant) {
+	const remembered = time.Minute // After that, a node may have been back meanwhile.
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if answered {
-		delete(c.silent, node)
-		return 0
-	}
-	now := clock.Now()
-	s, known := c.silent[node]
-	if !known || now.Sub(s.last) > remembered {
-		s.since = now
-	}
 	if c.silent == nil {
 		c.silent = map[shard.NodeID]silence{}
 	}
-	c.silent[node] = silence{s.since, now}
-	return s.since.Add(moveTime)
+	for _, node := range nodes {
+		s, known := c.silent[node]
+		if !slices.Contains(silent, node) {
+			delete(c.silent, node)
+			continue
+		}
+		if !known || asked.Sub(s.last) > remembered {
+			s.since = asked
+		}
+		c.silent[node] = silence{s.since, asked}
+		settledAt = max(settledAt, s.since.Add(moveTime))
+	}
+	return settledAt
 }
 
 // audiences returns the hub's own subscribers of some channels of a shard, and its name as a listener there.

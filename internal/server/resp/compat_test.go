@@ -87,8 +87,8 @@ func driveStockClients(t *testing.T, addrs []string) {
 		}
 	})
 	t.Run("redis-benchmark", func(t *testing.T) {
-		got := runTool(t, "", "redis-benchmark", "-p", port, "-t", "ping,set,get,incr,mset", "-n", "4000", "-P", "16", "-c", "10", "--csv")
-		if strings.Count(got, "\n") != 7 || strings.Contains(got, "WARN") {
+		got := runTool(t, "", "redis-benchmark", "-p", port, "-t", "ping,set,get,incr,mset,lpush,rpush,lpop,rpop,sadd,hset,spop,zadd,zpopmin,lrange_100", "-n", "1600", "-P", "16", "-c", "10", "--csv")
+		if strings.Count(got, "\n") != 18 || strings.Contains(got, "WARN") {
 			t.Errorf("redis-benchmark printed %s", got)
 		}
 	})

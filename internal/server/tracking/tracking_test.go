@@ -194,8 +194,8 @@ func TestNoCachedKeyStaysOutdated(t *testing.T) {
 			if faulty {
 				limit = shard.MaxAge
 			}
-			if bad := caches[0].Broadcast(t.Context(), nil); bad != nil {
-				t.Fatal(bad)
+			if seed%8 >= 4 && caches[0].Broadcast(t.Context(), nil) != nil {
+				t.Fatal("the prefix was refused")
 			}
 			key := func() string { return fmt.Sprintf("{%d}%d", random.IntN(3), random.IntN(6)) }
 			kept := 0
@@ -205,7 +205,7 @@ func TestNoCachedKeyStaysOutdated(t *testing.T) {
 				case roll < 600:
 					at := s.end()
 					s.locked(func() {
-						for lag := random.IntN(4); lag > 0 && at > max(s.observed, 1) && time.Since(s.dates[at-1]) < 20*time.Millisecond; lag-- {
+						for lag := random.IntN(4); lag > 0 && at > 1 && time.Since(s.dates[at-1]) < 20*time.Millisecond; lag-- {
 							at--
 						}
 					})
@@ -340,6 +340,11 @@ func TestAHotKeyThatIsReadAgainCostsNoRequest(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 			s.write("hot")
 			c.expectAfter(t, 10*time.Millisecond, "[hot]")
+			s.locked(func() {
+				if int(s.observed) != len(s.log) {
+					t.Fatal("the next read need not show the write")
+				}
+			})
 		}
 		s.locked(func() {
 			if s.requests > writes+3 {
