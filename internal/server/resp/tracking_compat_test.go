@@ -37,7 +37,8 @@ func BenchmarkInvalidation(b *testing.B) {
 					var waiting sync.WaitGroup
 					waiting.Go(func() { probe.receive(); applied = time.Now() })
 					waiting.Go(func() {
-						for !strings.Contains(cache.receive(), key) {
+						for got := ""; !strings.Contains(got, key); {
+							got = cache.receive()
 						}
 						told = time.Now()
 					})
