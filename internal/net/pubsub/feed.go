@@ -142,7 +142,7 @@ func (f *feed) run(ctx context.Context) {
 			whole = true
 		case len(f.untaken) > 0 && strings.Contains(result.Err.Reason, wire.ErrManyChannels.Reason):
 			f.endUntaken(result.Err)
-		case result.Err.Code == wire.NoPerm && req.IsWide():
+		case result.Err.Code == wire.NoPerm && req.IsWide() && time.Since(heardAt) <= Patience:
 			f.end(result.Err, func(c shard.Channel) bool { return !Confined(c) })
 			whole = true
 		case lasting(result.Err.Code) || time.Since(heardAt) > Patience:

@@ -181,3 +181,18 @@ func TestChannelsThatANodeHasNoRoomForStallNoOthers(t *testing.T) {
 		}
 	})
 }
+
+func TestAChannelThatTheServerMayNotReadStallsNoOthers(t *testing.T) {
+	for _, sharded := range []bool{false, true} {
+		withSubscribers(t, func(t *testing.T, s *scriptedShard, first, second *recorder) {
+			s.answer(&wire.Response{Position: 10})
+			if _, bad := second.Subscribe(t.Context(), []shard.Channel{{Name: shard.AllExpiries.Name, Sharded: sharded}}); bad != nil {
+				t.Fatal(bad)
+			}
+			synctest.Wait()
+			if s.answer(&wire.Response{Refusal: *wire.ErrWide}); first.why != nil || second.why == nil || s.last.IsWide() {
+				t.Errorf("they ended with %v and %v, and the feed asked for %+v", first.why, second.why, s.last.Interest)
+			}
+		})
+	}
+}

@@ -32,7 +32,7 @@ func startOf(c shard.Channel) (start []byte, whole bool) {
 // Confined reports that the messages of a channel or a pattern all lie in one shard. Any other may show names of every tag.
 func Confined(c shard.Channel) bool {
 	_, confined := keyOf(c)
-	return confined
+	return confined && c.Hash() != shard.AllExpiries.Hash() // A node is told only the hash, which a sharded channel may share.
 }
 
 func keyOf(c shard.Channel) (key []byte, confined bool) {
