@@ -37,3 +37,39 @@ The first option is the one that [the journal on credits](credits.md) had named 
 
 ## Figures
 
+Each row is one set of machines, and gives the seconds after each restart from which 99% of writes were in time.
+
+| Build | The primary's machine in calm | In time from, s | Writes that failed |
+|---|---|---|---|
+| 5d8da843 | 84% | 14, 13 | 19,200, 12,000 |
+| With the three changes, on the same machines | 81% | 10, 9, 10 | 2,700, 5,300, 6,700 |
+| Other machines, after a failover had moved the seats | 90% | 17, 16, over 22 | 31,800, 42,700, 55,100 |
+| The same, with reads that leave a member, and after a flood too | 85% | 18, 15, 18 | 50,800, 46,200, 34,700 |
+| The same machines, with 4bf65133 and no earlier fault | 91% | 15, 16, 15 | 23,500, 20,200, 3,500 |
+
+The three changes were not measured apart.
+
+**Dropping the longer patience was a mistake.** In the third row the primary again served 90,000 to 170,000 reads, from clients whose followers had kept them in line. My test had made the member slow too, but a member serves reads promptly while its writes queue.
+A review had 15 ms for a dial, a handshake and a read, and each next one went to another follower, 3 s later. A review that would relieve a member now has 2 s more, and may ask the same follower again.
+In the fourth row the primary served 200, 25,000 and 200 reads. There the sync set was whole only after 7 to 8 s, since the flood had left more to replay.
+
+What remains is processor time. A recovering primary gets half a core of its machine's two, and takes 3,000 to 9,000 writes a second with it.
+
+## Floods that passed for outages
+
+Three floods of 100,200 writes a second collapsed, on two sets of machines. Refusals took up to 12 s, followers fell up to 10 s behind, and in many seconds no confirmed write was in time. A fourth, with a slower primary, was sound.
+
+I first blamed the second change above, and then the followers' load. Both had a part, but neither was the cause. The first second of a flood fills the forwarders, so clients take their late writes to other followers.
+Each such link had never had a confirmation, which was all that the test for an outage asked. It therefore kept every write of the flood for 12 s, and refused none, so its clients shed none either.
+An outage now needs a change of the sync set, or 2 s in which a confirmation was due. In the model, six links that join a flood with late writes had brought the writes in time down to 45% of those confirmed.
+
+| Build | Confirmed a second | Of those, in time | Seconds of 60 in which refusals took over a second, at p99 |
+|---|---|---|---|
+| 2d115513 | 11,400 | 39% | 56 |
+| The longer queue only after a change of the sync set, with a slower primary | 8,700 | 96% | 0 |
+| The same with a quicker one | 14,800 | 25% | 60 |
+| The same, and the primary slows down once a sixth of its followers lag by half a second | 4,000 to 36,000 | Often none | Nearly all |
+| **The stricter test for an outage**, in two runs | 11,600; 9,100 | 89%; 84% | 7; 4 |
+
+The fourth row's trial changed two constants and the refusal's text, and was dropped. A shorter allowance for the commit's time was built and not run.
+Most of the late writes are now those of the first five seconds, before the queues have recognised the flood.

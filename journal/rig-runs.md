@@ -379,3 +379,20 @@ The faults came after the flood, with a tree that had not settled and far more t
 
 The rule for backlogs now also needs a change of the sync set. Is that enough, or must a primary also slow down for a minority of its followers? A trial build does so for a sixth of them, at half a second of lag.
 The faults run first this time, with the quicker restart of the control store.
+
+### The run
+
+Neither was enough, and the cause was another: [new links took the flood for an outage](recovering-under-load.md#floods-that-passed-for-outages). Five loads ran on these machines, each with a build that answered the one before.
+The last, 4bf65133, had the primary's machine 91% busy. None of its 121 million answers was wrong, and two recorders' 360,386 operations passed every check of safety. [The manual](../docs/scale.md#one-group-on-24-machines) has its figures.
+
+**The first gate is narrowly missed, so no larger run followed.**
+
+| Target | Measured | Cause of the miss |
+|---|---|---|
+| After a loss of all power, writes within 10 s, and 99% in time from 15 s | 7 to 9 s. From 15, 16 and 15 s. | The primary's half core |
+| A gap of at most 2 s, with every read served | 1.8 and 1.9 s. Earlier builds had 1.7 to 1.8 s, and once 2.9 s when the primary died 20 s after its far secondary had been replaced. | That one was not traced. |
+| Excess lag p99 within 100 ms of calm | 36 ms more for a dead primary, and 291 ms more for a paused secondary | The gap's 6,000 writes commit at once, and three followers on two cores need up to 0.4 s to apply them. |
+| In a flood, 90% in time, refusals within a second, no change of role, calm after 3 s | 84%; but for 4 s; none; 2 s | The first seconds, before the flood is recognised |
+| In calm, lag within 20 ms of the pings' p99, and writes 15 ms beyond their trips | 52 ms more; 54 ms | [Waits for a processor](where-the-time-goes.md) |
+
+In the third restart, one generator lost half of its time to its host for 7 s, which is why 99% of reads came only from 15 s. No role changed without a fault in any of these runs, except during one preload and when the planner put seats back. None was calm for ten minutes.

@@ -82,3 +82,28 @@ After the first of two restarts, half of the reads were in time at about 8 s, 90
 **The table has hardly changed.** System calls and tunnels take half as much again as the nodes' own code, so cheaper code bought little. A server handles 38,000 packets a second, and the primary's 48,000.
 The primary uses under 0.4 of a core, but shares its two with two followers and their packets, and that machine is the fullest wherever the seat goes. Writes wait there for a processor.
 Two things should help, and neither has been tried here: the crowd behind gateways, which fills its packets, and fewer reads for followers that share a machine with a primary.
+
+## With reads kept off a recovering primary
+
+The build is 4bf65133, on other machines again. Calm is 50 s with no fault, beside two recorders.
+
+| Request, in calm | Typical | Slowest 1% | The limit, counted as above |
+|---|---|---|---|
+| A read | 5.1 ms | 29 ms | 2.5 and 15 ms |
+| Excess lag | 12 ms | 67 ms | The same |
+| A write, beyond the round trips of its regions | 54 ms | 210 ms | About 6 ms typically |
+
+| Share of a machine's two cores, in calm | Nodes' own code | Their system calls | The network's tunnels | Taken by the host | Idle | Threads of nodes that wait for a core |
+|---|---|---|---|---|---|---|
+| The median server | 19% | 10% | 17% | 4% | 36% | 1.2 |
+| The 90th percentile, of each column by itself | 23% | 13% | 20% | 13% | | 2.4 |
+| The primary's | 25% | 13% | 21% | 13% | 8% | 3.2 |
+
+| Seconds after the restart from a loss of all power, three times | Half | 90% | 99% |
+|---|---|---|---|
+| Reads are served within a second | 7, 6, 5 | 8, 8, 14 | 10, 9, 15 |
+| Writes are | 12, 9, 7 | 15, 14, 15 | 15, 16, 15 |
+
+The sync set was whole after 6.4, 4.9 and 4.6 s, so the limit is still about 5 s. The last writes are last because [the primary works off the outage's backlog](recovering-under-load.md) with half a core. In the third restart, one generator's host took half of its time.
+
+**Calm is unchanged, and what stands in the way is the primary's machine.** It is 91% busy, of which the primary itself is a fifth, and three threads wait for its two cores at any moment.
