@@ -45,6 +45,7 @@ type progress struct {
 	synced shard.Position
 	delay  *delay
 	cause  cause         // Of its delay, as of the last tick.
+	busy   bool          // The member is a secondary, and says that it lacks processor time.
 	blame  time.Duration // See slow.go.
 	// owedSince is when it was first seen to lack what it was sent, if it has synced nothing since.
 	owedSince shard.Instant

@@ -82,7 +82,7 @@ func (p *primary) measureDelays() {
 			if !p.prompt(o) {
 				o.delay.tardyAt = p.host.Now
 			}
-			o.cause = p.causeOf(o)
+			o.cause, o.busy = p.causeOf(o), o.peer.Busy()
 			disks = append(disks, &o.progress)
 		}
 	}
@@ -139,7 +139,7 @@ func (p *primary) weigh(disk *progress, members []*progress) {
 		if d.waiting() > bar {
 			disk.blame, d.soundAt = max(0, disk.blame+disk.cause.share(elapsed)), 0
 		}
-	case d.smooth > quickBelow+d.leeway, disk.cause == starvedSecondary: // It has not shown that it is well.
+	case d.smooth > quickBelow+d.leeway, disk.cause == starvedSecondary, disk.busy: // It has not shown that it is well.
 		disk.blame = max(0, disk.blame-elapsed/forgiveFactor)
 		p.node.keepsUp(d)
 	default:
