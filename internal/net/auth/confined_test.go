@@ -155,7 +155,30 @@ func TestAConfinedTokenReachesNoOtherKey(t *testing.T) {
 	}
 	s.checkUntouched(t)
 	checkFeedsAndQuota(t, s)
+	checkInvalidationChannel(t, s)
 	checkFailover(t, s)
+}
+
+// checkInvalidationChannel expects a confined token, which may subscribe to it, to get nothing that is published there.
+func checkInvalidationChannel(t *testing.T, s services) {
+	const shared, own = "__redis__:invalidate", "own:{__redis__:invalidate}" // They are in one shard, so messages keep their order.
+	ctx, addr := t.Context(), s.Gateways[0].RESP
+	client := redis.NewClient(&redis.Options{Addr: addr, TLSConfig: s.config, Password: authtest.Load(t, s.Master.Client("prefix")).Token()})
+	defer client.Close()
+	listener := client.Subscribe(ctx)
+	defer listener.Close()
+	for _, channel := range []string{shared, own} {
+		must(t, listener.Subscribe(ctx, channel))
+		_, err := listener.Receive(ctx)
+		must(t, err)
+	}
+	for _, channel := range []string{shared, own} {
+		must(t, s.redis(t, addr, "plain").Publish(ctx, channel, secret).Err())
+	}
+	first, err := listener.ReceiveMessage(ctx)
+	if must(t, err); first.Channel != own {
+		t.Errorf("a confined token got %v", first)
+	}
 }
 
 // checkFailover expects a confined client to find the new primary, and that to keep a script within the token's keys.

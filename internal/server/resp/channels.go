@@ -157,6 +157,7 @@ func (k channelKind) subscribe(c *conn, a args) {
 		c.out.refusal(bad)
 		return
 	}
+	s.confined.Store(!c.login.within.HasChannel([]byte(invalidationChannel)))
 	c.midReply = true // No message may come before its channel's confirmation.
 	ctx, cancel := context.WithTimeout(c.server.ctx, c.server.opts.Timeout)
 	defer cancel()

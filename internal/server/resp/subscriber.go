@@ -2,6 +2,7 @@ package resp
 
 import (
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,7 @@ type subscriber struct {
 	inBatch  bool
 	summoned atomic.Bool // A call of send waits for the floor.
 	left     atomic.Bool // The connection has ended the subscription itself.
+	confined atomic.Bool // Its token may have invalidationChannel only for its own invalidations.
 
 	// floor is a lock on the socket's sending side, and on the fields below.
 	floor    chan struct{}
@@ -113,9 +115,18 @@ func (c *conn) writeMessages() {
 		if len(messages) == 0 {
 			return
 		}
-		c.out.messages(messages, c.flushMidBatch)
+		c.out.messages(c.subscriber.allowed(messages), c.flushMidBatch)
 		left -= len(messages)
 	}
+}
+
+// allowed leaves out the messages that the token may not see.
+func (s *subscriber) allowed(all []*pubsub.Message) []*pubsub.Message {
+	foreign := func(m *pubsub.Message) bool { return m.Channel.Name == invalidationChannel }
+	if s.confined.Load() && slices.ContainsFunc(all, foreign) {
+		return slices.DeleteFunc(slices.Clone(all), foreign)
+	}
+	return all
 }
 
 // pieceBytes is how much of its messages a subscriber copies before it sends them. Thousands may be getting the same one.
@@ -177,7 +188,7 @@ func (s *subscriber) send() {
 		}
 		o.invalidations(s.inbox, s.listens, flush)
 		messages := s.Borrow(flushBytes)
-		o.messages(messages, flush)
+		o.messages(s.allowed(messages), flush)
 		if len(o.Buf) > 0 {
 			flush()
 		}
