@@ -80,3 +80,32 @@ Windows were cheaper because 64 connections had all the room while the others wa
 ## Six cores
 
 The first runs showed a node at 0.7 to 1.1 million `GET`s a second, on 1.4 of its six cores. The limit was the generator's: all its connections counted their answers under one lock.
+With a tally for each connection it served 1.8, 1.0 and 1.5 million, which is 1.0 to 1.3 times Valkey with six I/O threads, where the aim is 5. `HGETALL` was at 6 to 9 times.
+The node still used only 1.6 to 2.1 cores for `GET`, and the generator 3 to 6 of its 22. What holds the loop back was not found. The generator's hand-overs and the one ping that may be away are both suspects.
+A lighter load, which checks no value, got 1.7 million from three busy cores, and 4.1 million with 128 in flight on 96 connections. Its profile shows no lock and no shared line.
+
+## The result
+
+These are three alternating runs on 32 cores, as multiples of Valkey's time. The host was contended in the last two runs of the new build, and in the last one of the old. The new build has other work on the node too.
+
+| | Before (`5d8da843`) | After | The aim |
+|---|---|---|---|
+| `GET` | 0.74, 0.83, 0.78 | 1.35, 0.98, 1.04 | 0.5 |
+| `GET`, 8 connections | 1.95, 1.53, 1.47 | 2.54, 1.81, 1.32 | |
+| `GET` with TLS | 0.91, 0.74, 1.01 | 0.72, 0.95, 0.97 | 0.5 |
+| `MGET` | 1.27, 1.10, 1.38 | 1.31, 1.04, 1.08 | 0.5 |
+| `HGETALL` | 0.42, 0.34, 0.44 | 0.42, 0.34, 0.37 | 0.25 |
+| `ZREVRANGE` | 1.11, 1.00, 1.43 | 1.02, 1.43, 1.67 | 0.5 |
+| `CS.SCAN` | 1.53, 1.58, 1.31 | 1.10, 1.25, 1.55 | 0.5 |
+| Linearizable `GET` | 2.5, 3.0, 2.9 | 1.6, 2.7, 1.7 | 1.0 |
+| The same with TLS | 1.4, 1.6, 2.3 | 1.5, 2.7, 2.9 | 1.0 |
+| A gateway's `GET` | 1.31, 1.28, 1.30 | 1.24, 1.35, 1.17 | 0.8 |
+| A gateway's `MGET` | 1.95, 2.28, 1.65 | 1.44, 1.15, 1.17 | 0.8 |
+| A gateway's `CS.SCAN` | 1.98, 2.30, 2.21 | 1.61, 1.83, 1.58 | 0.8 |
+| A gateway's `ZREVRANGE` | 1.01, 1.37, 1.54 | 1.08, 1.34, 0.96 | 0.8 |
+| A gateway's `HGETALL` | 0.41, 0.48, 0.75 | 0.41, 0.64, 0.63 | 0.8 |
+| A thin `GET` | 1.30, 1.41, 1.32 | 1.23, 1.17, 1.35 | 0.9 |
+| A thin `GET` at a gateway | 1.28, 1.24, 1.25 | 1.09, 1.10, 1.08 | 0.9 |
+
+**Only a gateway's `HGETALL` meets its aim.** A gateway's `MGET`, page and thin `GET` gained beyond the runs' spread. **The first row is worse in all three runs.**
+It is the first reading after its cluster has been filled. Five runs with both builds in one rig, on the busy machine, gave 0.87 µs (0.71 to 0.96) for the new one, and 0.88 (0.87 to 0.99) for the old. So a node's `GET` gained nothing that can be shown.
