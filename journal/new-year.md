@@ -13,9 +13,10 @@ These are the shares that are shed in ten minutes, in a model of the primary's i
 |---|---|---|---|---|
 | Slowed from half of the budget | 36% | 39% | 51% | 75% |
 | Slowed once that rate would just fill the budget, counting the buckets that go meanwhile | 1.3% | 7% | 22% | 61% |
-| **And a closed bucket gives back its spare slots and bytes** | 0 | 0 | 18% | 57% |
+| **And a closed bucket gives back its spare slots and bytes** | 0 | 0.6% | 19% | 58% |
 
-A sudden flood is still slowed at half, since nothing is about to go. The price is that the budget is really used. A flood on top of a steady load passed it by 5% for a moment, when a table doubled.
+A sudden flood is still slowed at half, since nothing is about to go. The first version gave it a sixteenth more, which a test of large replies found.
+The price is that the budget is really used. A flood on top of a steady load passed it by 5% for a moment, when a table doubled.
 
 | Other options | Why not |
 |---|---|
