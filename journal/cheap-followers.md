@@ -3,7 +3,7 @@
 ## The problem
 
 On the slice, Cascade took 1.5 to 1.6 times Valkey's cores, and 60 of its 63 servers are followers. The aim was 0.9, and 0.8 with the crowd.
-[Batches 2 ms apart](batches.md) cut the members' share. This entry is about the rest. **The aim was missed.**
+[Batches 2 ms apart](batches.md) cut the members' share. This entry is about the rest. **The aim was missed.** [A later one](the-tail-of-lag.md) took the huge heap out again.
 
 A leaf wakes about 1,100 times a second for a frame of five reads, and takes 4,200 entries. Profiles of leaves, by `perf` on a slice of 24 nodes, gave these shares.
 

@@ -35,16 +35,16 @@ cascade backup ARCHIVE --follow --addr 127.0.0.1:$((PORT + 16))
 
 It ran on seven processors of a busy machine. The disk allowed only five nodes and small values. The limit on open files allowed no large crowd, so the bench was changed to give each client 64 senders' ids in turn (branch `slice-trials`).
 
-| | One run of nine minutes |
-|---|---|
-| Failed or shed writes; wrong answers | 0; 0 |
-| Longest write gap | 169 ms |
-| Snapshots | 0 |
-| The region is fresh after healing | 80 s, for 6.3 million entries and those that came meanwhile |
-| Write p99 before, during and on healing | 141, 278 and 179 ms |
-| The others' lag p99, likewise | 85, 92 and 79 ms |
-| The archive | Whole, by `restore --check` |
-| A member's resident memory; a node's folder | 500 MB; 1.4 GB |
+| | Nine minutes | Ten, with `--warmup 215s` and a later build |
+|---|---|---|
+| Failed or shed writes; wrong answers | 0; 0 | 0; 0 |
+| Longest write gap | 169 ms | 136 ms |
+| Snapshots | 0 | 0 |
+| The region is fresh after healing, with 6.3 million entries to fetch | 80 s | 77 s |
+| Write p99 before, during and on healing | 141, 278 and 179 ms | 166, 159 and 152 ms |
+| The others' lag p99, likewise | 85, 92 and 79 ms | 89, 82 and 84 ms |
+| The archive, by `restore --check` | Whole | Whole |
+| A member's resident memory; all folders with the archive | 500 MB; 7.6 GB | 500 MB; 8.5 GB |
 
 The log was no limit here. Murmur's entries are about twice as long, so five minutes take about 1.5 GB. Retired segments get an eighth of the free disk, so a donor needs about 12 GB free.
 The readers of the lost region stopped, and did not move to another. That part, and 63 nodes, need separate machines.

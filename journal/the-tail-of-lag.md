@@ -1,7 +1,7 @@
 # The tail of lag, and what a write costs each node
 
 **Problem.** The slice's lag p99 was 3 to 5 ms, where Valkey's is 1.3 and the aim is 1.5. Nobody had traced it. The aims for cores are 0.9 of Valkey's, and 0.8 with the crowd.
-**The tail fell by a third, and all three aims are still missed.** [The manual](../docs/performance.md#beside-valkey) has the figures. The branch `slice-trials` has the trace and the switches.
+**The tail fell to 2.1 to 2.3 ms, and all three aims are still missed.** [The manual](../docs/performance.md#beside-valkey) has the figures. The branch `slice-trials` has the trace and the switches.
 
 ## What a write costs
 
@@ -21,7 +21,7 @@ What is periodic is small beside that. A busy node ticks 25 times a second, and 
 
 ## Where lag comes from
 
-Every node noted when each step began and when its frames had left, and the generator noted each probe. These are µs after the primary's commit, as p50 and p99, on a quiet machine of 32 vCPUs after the changes. They are from the first of two runs.
+Every node noted when each step began and when its frames had left, and the generator noted each probe. These are µs after the primary's commit, as p50 and p99, on a quiet machine of 32 vCPUs after all but the changes to the standby. They are from the first of two runs.
 
 | | p50 | p99 |
 |---|---|---|
@@ -54,7 +54,21 @@ Four things had added to the tail. Together they took p99 from 4.0 and 4.1 ms to
 | The copies of a standby's positions ride with the next ones on a long link. | In six emulated regions, a far watcher's packets fell from 240 to 320 a second to 90, with their acknowledgements. That was a quarter of a secondary's. |
 | An entry's head is skipped and not decoded. A write allocates one object fewer and reads the clock once less. | Nothing that 4,096 writers could show: 173,000 to 188,000 a second, against 181,000 to 189,000 |
 
-Side by side with the earlier build, leaves took 0.96, 1.01, 0.96 and 1.09 of its time in four spans of 12 s. So these won back about what the huge heap had saved, and no more.
+Side by side with the earlier build, leaves took 0.96, 1.01, 0.96 and 1.09 of its time in four spans of 12 s. That machine was too busy to show a gain.
+
+## All of them together
+
+These ran in turn on the quiet machine, for 6 s each. Other changes lie between the builds too.
+
+| Build | Cores | Of Valkey's | A leaf, ms a second | The three busiest, cores | Lag p99, ms | Write p99, ms |
+|---|---|---|---|---|---|---|
+| `5d8da843` | 9.7, 9.3, 9.9 | 1.30, 1.25, 1.32 | 127, 120, 123 | 1.5, 1.5, 1.7 | 3.9, 2.9, 3.8 | 8.1, 6.3, 9.7 |
+| With these | 8.9, 8.6, 9.1 | 1.20, 1.16, 1.22 | 113, 111, 114 | 1.5, 1.4, 1.6 | 2.1, 2.1, 2.3 | 6.2, 5.3, 5.9 |
+
+Runs this short catch the earlier build while it moves its heap, so about half of the gain in cores would not last.
+With the crowd the cores are 1.05, 1.06 and 1.00 of Valkey's, and only the last run was held. The other two missed on write p99, and the first on read p99 too. That tail was not traced.
+Durable writes are 1.4 to 1.6 times Valkey's with 256 in flight, and 1.2 to 1.4 with 4,096. In turn with the earlier build neither had changed.
+An idle member of 63 nodes takes 1.4 to 1.6% of a core, and a leaf 0.8%, in one run. Of twelve nodes' members' time, half goes to sending, receiving and waking for pings and rounds, a tenth to the runtime's monitor, and a tenth to the planner's questions. Nothing was tried there.
 
 ## What failed
 
