@@ -24,7 +24,7 @@ Each member, the primary too, has one count of blame. It rises in real time whil
 | A primary does | 40 s |
 | Its own work, or a load that the others share | Never. Such time takes blame away. |
 
-A node says that its own work is the cause if it gets a fifth of a processor or more, and on average has a thread that runs or waits. If other programs fill such a node's machine, [the planner](roles-by-load.md) sees that. So this holds only from feature level 5.
+A node says that its own work is the cause if it gets a fifth of a processor or more, and has no room for more: its threads wait half as long as they run and one always does either, it uses four fifths of all its processors, or its steps hold the lock half of the time. If other programs fill such a node's machine, [the planner](roles-by-load.md) sees that. So this holds only from feature level 5.
 
 ## Options
 
@@ -33,6 +33,7 @@ A node says that its own work is the cause if it gets a fifth of a processor or 
 | Leave every lack of processor time to the planner | It sees neither a quota nor a hypervisor that reports no theft, and one such secondary would slow its group for good. |
 | Own work begins at half a processor | The rig's primary got 0.3 to 0.5. |
 | Own work is any delay of a node that gets a fifth | A busy secondary with a slow link answers late too, and would stay. So its threads must also be waiting. |
+| Own work is any delay of a node that always has a thread running or waiting | Built first. Every node that used one processor of a large machine then said so, and a slow link never cost it its seat. |
 | Own work only halts the count | In the simulator, an overworked near secondary was evicted after 11 s. It answers a few rounds promptly by chance, which looks like a slow disk, and those moments added up. |
 | Try each replacement first, as where two disks are slow | Not built. A trial shows a follower's disk, but not how it will bear a seat's work. |
 
@@ -41,4 +42,4 @@ So the code shrank only a little.
 
 ## The price
 
-A slow disk now costs its seat after 1.4 to 1.5 s, where it took 1.2 to 1.3. A member that a quota holds to a fifth of a processor or more keeps its seat, unless its state falls behind. So does one whose machine is filled by other Cascade nodes. `cascade status` warns of the second.
+A slow disk now costs its seat after 1.4 to 1.5 s, where it took 1.2 to 1.3. A member that a quota holds to a fifth of a processor or more keeps its seat, unless its state falls behind. So does one whose machine is filled by other Cascade nodes. `cascade status` warns of the second. A member that has no room keeps its seat with a slow link too, since both only make its answers late.

@@ -47,6 +47,15 @@ func (l *load) noteRefusal(refusal *wire.Refusal) {
 	}
 }
 
+// held returns how long steps have held the engine's lock so far.
+func (l *load) held() time.Duration {
+	var seconds float64
+	for cause := range stepCauses {
+		seconds += l.steps[cause].Seconds()
+	}
+	return time.Duration(seconds * float64(time.Second))
+}
+
 // loadTotals is a load's counts at one time.
 type loadTotals struct {
 	lockWaits, clientWaits, turnWaits meter.Histogram

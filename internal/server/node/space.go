@@ -58,7 +58,7 @@ func (n *node) watchDisk(ctx context.Context) {
 			n.log.Fit(disk.Free, disk.Reserve)
 		}
 		n.diskStatus.Store(&disk)
-		unanswered, overworked := n.forwarder.unanswered(), work.Overworked()
+		unanswered, overworked := n.forwarder.unanswered(), work.Overworked(n.engine.load.held())
 		n.engine.step(func(c *core.Core) {
 			c.SetDisk(disk)
 			c.SetUnanswered(unanswered)
