@@ -16,4 +16,4 @@ The first guess was that `reviewRecovery` never repeated its inquiry. It did not
 | A recovery does not wait for a removed member. | Only that member can show that the other's disk has gone back, and `cascade remove` accepts no loss. |
 | Nodes hear whoever a config lists. | Only the layout has that node's address. |
 
-**Test.** `TestARemovedNodeIsHeardWhileASyncSetListsIt`.
+**Tests.** `TestARemovedNodeIsHeardWhileASyncSetListsIt` has the rule, and `TestARemovedMemberThatRunsHoldsUpNoRecovery` the recovery.

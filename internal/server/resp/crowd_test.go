@@ -17,7 +17,8 @@ func TestACrowdedServerAnswersAWholePipeline(t *testing.T) {
 		const increments = 3 * freeJobs
 		dial(t, addr).playAtOnce(strings.Repeat("INCR k => ...\n", before) + "MULTI => +OK\n" +
 			strings.Repeat("INCR k:n => +QUEUED\n", increments) + "EXEC => [...]\n" +
-			strings.Repeat("INCR k:n => ...\n", increments) + fmt.Sprintf("GET k:n => '%d'", 2*increments))
+			strings.Repeat("INCR k:n => ...\n", increments) +
+			strings.Repeat(fmt.Sprintf("GET k:n => '%d'\n", 2*increments), increments))
 	}
 }
 
