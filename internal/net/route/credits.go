@@ -34,6 +34,14 @@ func (r *Router) awaitingCredit(id wire.CallID, p *peer) *call {
 	return c
 }
 
+// creditWrite describes a call to the queue of a link.
+func (r *Router) creditWrite(c *call, now shard.Instant) credit.Write {
+	return credit.Write{
+		ID: c.id, Deadline: c.deadline, Late: c.isLate(now), Repeat: c.repeat, Modest: c.modest,
+		OfShard: int(c.gate.open.Load()), ChangedAt: r.gates[c.shard].changedAt,
+	}
+}
+
 // spendCredits takes the writes that must wait out of the attempts that are about to leave for p, and adds those whose wait is over.
 func (r *Router) spendCredits(p *peer, now shard.Instant) {
 	n := p.conn
@@ -42,10 +50,7 @@ func (r *Router) spendCredits(p *peer, now shard.Instant) {
 		if c == nil || !n.clock.translates(c) { // That one only goes back to its client.
 			return false
 		}
-		c.ticket = n.writes.Add(credit.Write{
-			ID: id, Deadline: c.deadline, Late: c.isLate(now), Repeat: c.repeat, Modest: c.modest,
-			OfShard: int(c.gate.open.Load()), ChangedAt: r.gates[c.shard].changedAt,
-		}, now)
+		c.ticket = n.writes.Add(r.creditWrite(c, now), now)
 		return !c.ticket.Issued()
 	})
 	if n.writes.Len() > 0 {

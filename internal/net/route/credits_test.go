@@ -79,6 +79,24 @@ func TestAFormerPrimaryDoesNotStartItsNextTermStalled(t *testing.T) {
 	}
 }
 
+// Without that, a link takes the backlog of a failover for a flood.
+func TestAWriteTellsItsLinkWhenTheSyncSetChanged(t *testing.T) {
+	t.Parallel()
+	r := newFakeCluster(t).nodes[3].forwarder
+	r.mu.Lock()
+	defer r.unlock()
+	changed := r.now().Add(time.Minute)
+	later := changed.Add(time.Second)
+	c := r.newCall(putIn(0), Plan{}, make(waiter, 1), changed)
+	r.start(c, changed)
+	config := shard.Config{Shard: 0, Epoch: 2, Members: []shard.Member{{Node: "n1"}, {Node: "n0"}}}
+	r.learn(config, changed)
+	r.learn(config, later)
+	if got := r.creditWrite(c, later).ChangedAt; got != changed {
+		t.Errorf("the change is dated %v off", got.Sub(changed))
+	}
+}
+
 func TestAClientShedsMostOfAFloodItself(t *testing.T) {
 	t.Parallel()
 	const writes = 400
