@@ -33,7 +33,7 @@ A node says that its own work is the cause if it gets a fifth of a processor or 
 | Leave every lack of processor time to the planner | It sees neither a quota nor a hypervisor that reports no theft, and one such secondary would slow its group for good. |
 | Own work begins at half a processor | The rig's primary got 0.3 to 0.5. |
 | Own work is any delay of a node that gets a fifth | A busy secondary with a slow link answers late too, and would stay. So its threads must also be waiting. |
-| Own work is any delay of a node that always has a thread running or waiting | Built first. Every node that used one processor of a large machine then said so, and a slow link never cost it its seat. |
+| Own work is any delay of a node that always has a thread running or waiting | Built first. Every node that used one processor of a large machine then said so, and a slow link never cost it its seat. One that used 1.4 of four processors still had it 25 s after its link gained 80 ms, and now loses it after 2.0 to 2.6 s. |
 | Own work only halts the count | In the simulator, an overworked near secondary was evicted after 11 s. It answers a few rounds promptly by chance, which looks like a slow disk, and those moments added up. |
 | Try each replacement first, as where two disks are slow | Not built. A trial shows a follower's disk, but not how it will bear a seat's work. |
 
