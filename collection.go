@@ -18,17 +18,19 @@ import (
 type Type = shard.Type
 
 // The types. All but the first are collections. A collection exists
-// for as long as it has a member. Delete, Expire, CheckOp and DeleteTag work on keys of any type.
+// for as long as it has a member, and a stream until it is deleted. Delete, Expire, CheckOp and DeleteTag work on keys of any type.
 const (
 	TypeString    Type = shard.TypeString
 	TypeHash      Type = shard.TypeHash
 	TypeSet       Type = shard.TypeSet
 	TypeSortedSet Type = shard.TypeSortedSet
 	TypeList      Type = shard.TypeList
+	TypeStream    Type = shard.TypeStream
 )
 
 // Member is a field of a hash with its Value, a member of a sorted set with its Score, or a member of a set.
 // In a list it is a Value, and its Name is a whole number: its place. Places rise from left to right, and may have gaps.
+// A stream has members for its entries and for the state of its groups, as docs/streams.md describes.
 type Member struct {
 	Name  string
 	Value []byte
@@ -170,7 +172,7 @@ func (s *Session) Type(ctx context.Context, key string, opts ...ReadOption) (Ite
 	return item, err
 }
 
-var scanCommands = map[Type]string{TypeHash: "hscan", TypeSet: "sscan", TypeSortedSet: "zscan", TypeList: "cs.lscan"}
+var scanCommands = map[Type]string{TypeHash: "hscan", TypeSet: "sscan", TypeSortedSet: "zscan", TypeList: "cs.lscan", TypeStream: "cs.xscan"}
 
 // Members yields a collection of any type and size, page after page and in no order, and stops after an error.
 // It is no snapshot, but yields a member that is there all the while exactly once.
@@ -204,7 +206,7 @@ func (s *Session) Members(ctx context.Context, key string, opts ...ReadOption) i
 
 func (r Reply) members(t Type) []Member {
 	switch t {
-	case TypeHash, TypeList:
+	case TypeHash, TypeList, TypeStream:
 		return eachOf(r, 2, func(r Reply) Member { return Member{Name: string(r[0]), Value: r[1]} })
 	case TypeSortedSet:
 		return eachOf(r, 2, func(r Reply) Member { return Member{Name: string(r[0]), Score: r[1:].Float()} })

@@ -88,7 +88,7 @@ func appendMemberChanges(lines []byte, at cascade.Position, c *cascade.Change) [
 
 func memberFields(t cascade.Type, m cascade.Member) string {
 	switch t {
-	case cascade.TypeHash, cascade.TypeList:
+	case cascade.TypeHash, cascade.TypeList, cascade.TypeStream:
 		return printable(m.Name) + "\t" + printable(string(m.Value))
 	case cascade.TypeSortedSet:
 		return printable(m.Name) + "\t" + string(command.AppendScore(nil, m.Score))

@@ -12,7 +12,8 @@ const (
 	TypeHash
 	TypeSet
 	TypeSortedSet
-	TypeList // It needs Level5.
+	TypeList   // It needs Level5.
+	TypeStream // Likewise. It is always Large.
 
 	// Large is added to the type of a collection whose elements are rows of their own.
 	Large Type = 1 << 7
@@ -22,14 +23,14 @@ const (
 func (t Type) IsLarge() bool { return t&Large != 0 }
 
 // IsCollection reports that t is a type that this release knows, other than TypeString.
-func (t Type) IsCollection() bool { return t&^Large != TypeString && t&^Large <= TypeList }
+func (t Type) IsCollection() bool { return t&^Large != TypeString && t&^Large <= TypeStream }
 
 // String returns the word that Redis has for the type.
 func (t Type) String() string {
 	if !t.IsCollection() {
 		return "string"
 	}
-	return [...]string{TypeHash: "hash", TypeSet: "set", TypeSortedSet: "zset", TypeList: "list"}[t&^Large]
+	return [...]string{TypeHash: "hash", TypeSet: "set", TypeSortedSet: "zset", TypeList: "list", TypeStream: "stream"}[t&^Large]
 }
 
 // Walk selects the elements of a collection whose names start with Prefix, in one direction.

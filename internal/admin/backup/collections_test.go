@@ -24,8 +24,8 @@ type shop struct {
 	random *rand.Rand
 }
 
-// The keys from firstShopList on hold lists.
-const firstShopList, shopKeys = 36, 48
+// The last keys hold lists, and then streams.
+const firstShopList, firstShopStream, shopKeys = 36, 48, 54
 
 func newShop(t *testing.T, cluster *devcluster.Cluster) shop {
 	client := redis.NewClient(&redis.Options{Addr: cluster.Nodes[0].RESP, ReadTimeout: time.Minute})
@@ -61,6 +61,8 @@ func (s shop) change(times int) {
 			s.do("PEXPIREAT", key, 1<<42+roll)
 		case roll < 25:
 			s.do("PERSIST", key)
+		case n >= firstShopStream:
+			s.changeStream(key, roll)
 		case n >= firstShopList:
 			s.changeList(key, roll)
 		case roll < 32 && n%3 == 0:
@@ -76,6 +78,15 @@ func (s shop) change(times int) {
 			})
 		}
 	}
+}
+
+func (s shop) changeStream(key string, roll int) {
+	const script = `redis.pcall('xgroup', 'create', KEYS[1], 'a \255', 0, 'mkstream')
+		for i = 1, ARGV[1] do redis.call('xadd', KEYS[1], 'maxlen', 700, '1-*', i, '\0') end
+		local got = redis.call('xreadgroup', 'group', 'a \255', 'c ' .. ARGV[2] % 3, 'count', ARGV[2], 'streams', KEYS[1], '>')
+		if got then redis.call('xack', KEYS[1], 'a \255', got[1][2][1][1]) end
+		return redis.call('xdel', KEYS[1], '1-' .. ARGV[2])`
+	s.do("EVAL", script, 1, key, [...]int{0, 1, 20, 450}[roll%4], roll)
 }
 
 func (s shop) changeList(key string, roll int) {
@@ -114,6 +125,8 @@ func (s shop) contents() table {
 			value = []any{s.do("HGETALL", key), s.do("HPEXPIRETIME", key, "FIELDS", 8, 0, 1, 2, 3, 4, 5, 6, 7)}
 		case "list":
 			value = s.do("LRANGE", key, 0, -1)
+		case "stream":
+			value = s.do("XINFO", "STREAM", key, "FULL", "COUNT", 0)
 		case "zset":
 			value = s.do("ZRANGE", key, 0, -1, "WITHSCORES")
 		case "set":
@@ -148,6 +161,10 @@ func TestCollectionsAreCarriedWhole(t *testing.T) {
 	for range 20 {
 		from.changeList(queue, 99)
 	}
+	from.do("DEL", shopKey(firstShopStream))
+	for roll := range 8 {
+		from.changeStream(shopKey(firstShopStream), roll)
+	}
 	first := from.contents()
 	_, err := c.Backup(t.Context(), backedUp, false)
 	must(t, err)
@@ -157,6 +174,9 @@ func TestCollectionsAreCarriedWhole(t *testing.T) {
 	}
 	_, stop := follow(t, c, archive, FollowOptions{})
 	from.change(150)
+	for roll := range 4 {
+		from.changeStream(shopKey(firstShopStream), roll)
+	}
 	for roll := 25; roll < 65; roll += 5 {
 		from.changeList(queue, roll)
 	}

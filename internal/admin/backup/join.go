@@ -100,11 +100,20 @@ func (j *joiner) join(row shard.Row) error {
 	}
 	count, failure := 0, j.setAside()
 	members := func(yield func(command.Member) bool) {
+		for m := range command.Members(row) {
+			if !yield(m) {
+				return
+			}
+		}
 		for _, at := range j.elements[string(row.Key)] {
 			data, err := j.spool.read(at)
 			failure = cmp.Or(failure, err)
-			for r := (fields{rest: data}); failure == nil && len(r.rest) > 0; count++ {
-				if m, _ := command.MemberOf(r.bytes(), r.bytes()); !yield(m) {
+			for r := (fields{rest: data}); failure == nil && len(r.rest) > 0; {
+				m, _ := command.MemberOf(r.bytes(), r.bytes())
+				if m.CountsIn(row.Type) {
+					count++
+				}
+				if !yield(m) {
 					return
 				}
 			}

@@ -15,7 +15,7 @@ import (
 )
 
 // typeNames are those of Redis's TYPE.
-var typeNames = []string{shard.TypeHash: "hash", shard.TypeSet: "set", shard.TypeSortedSet: "zset", shard.TypeList: "list"}
+var typeNames = []string{shard.TypeHash: "hash", shard.TypeSet: "set", shard.TypeSortedSet: "zset", shard.TypeList: "list", shard.TypeStream: "stream"}
 
 // appendMembers adds the fields of a line that holds a collection.
 func appendMembers(dst []byte, it item) []byte {
@@ -29,7 +29,7 @@ func appendMembers(dst []byte, it item) []byte {
 		}
 		dst = appendName(append(dst, '{'), it.Type, m.Name)
 		switch it.Type {
-		case shard.TypeHash, shard.TypeList:
+		case shard.TypeHash, shard.TypeList, shard.TypeStream:
 			dst = appendField(append(dst, ','), "value", m.Value)
 		case shard.TypeSortedSet:
 			dst = score(m.Score).appendTo(append(dst, `,"score":`...))
@@ -88,7 +88,7 @@ func (r *record) parseMembers(it *item) error {
 	kind := slices.Index(typeNames, r.Type)
 	switch {
 	case kind <= int(shard.TypeString):
-		return errors.New(`a collection needs a "type" of "hash", "list", "set" or "zset", and a string has none`)
+		return errors.New(`a collection needs a "type" of "hash", "list", "set", "stream" or "zset", and a string has none`)
 	case len(r.Members) == 0 || r.Value != nil || r.ValueBase64 != nil:
 		return errors.New(`a collection needs "members" that are not empty, and has no "value"`)
 	}
@@ -101,6 +101,9 @@ func (r *record) parseMembers(it *item) error {
 		}
 		if err == nil {
 			m.ExpiresAt, err = parseDeadline(given.ExpiresAt)
+		}
+		if err == nil && it.Type == shard.TypeStream && !m.FitsStream() {
+			err = errors.New(`a "stream" has no member with this name and value`)
 		}
 		if err == nil && names[string(m.Name)] {
 			err = fmt.Errorf("the name or place %.100q is given twice", m.Name)
@@ -121,10 +124,10 @@ func (r memberRecord) parse(kind shard.Type) (m command.Member, err error) {
 	case err != nil:
 	case (r.Score != nil) != (kind == shard.TypeSortedSet):
 		err = errors.New(`every member of a "zset" has a "score", and no other has one`)
-	case kind == shard.TypeHash:
+	case kind == shard.TypeHash || kind == shard.TypeStream:
 		m.Value, err = parseField("value", r.Value, r.ValueBase64, shard.MaxValueBytes)
 	case r.Value != nil || r.ValueBase64 != nil:
-		err = errors.New(`only a member of a "hash" or a "list" has a "value"`)
+		err = errors.New(`only a member of a "hash", a "list" or a "stream" has a "value"`)
 	case r.Score != nil:
 		m.Score = float64(*r.Score)
 	}

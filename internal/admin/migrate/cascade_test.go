@@ -23,6 +23,7 @@ var typeUses = map[shard.Type][]string{
 	shard.TypeString:    {"APPEND K N", "SETRANGE K 1 x"},
 	shard.TypeHash:      {"HSET K N vN", "HSET K 1 other new 2", "HDEL K 2", "HINCRBY K count 3", "HEXPIRE K 9000 FIELDS 2 1 3", "HPERSIST K FIELDS 1 3", "HPEXPIRE K 1 FIELDS 1 0"},
 	shard.TypeList:      {"RPUSH K N", "LPUSH K new", "LREM K 1 2", "LINSERT K AFTER 3 mid", "LSET K 1 other", "RPOP K", "LPOP K", "LTRIM K 1 -1"},
+	shard.TypeStream:    {"XADD K * f vN", "XGROUP CREATE K g 0", "XREADGROUP GROUP g c COUNT 3 STREAMS K >", "XTRIM K MAXLEN 2", "XAUTOCLAIM K g d 0 0", "XADD K * new 1", "XGROUP DELCONSUMER K g c"},
 	shard.TypeSet:       {"SADD K N", "SADD K new", "SREM K 2", "SPOP K"},
 	shard.TypeSortedSet: {"ZADD K N N", "ZINCRBY K 0.5 1", "ZREM K 2", "ZADD K -inf new", "ZPOPMAX K"},
 }

@@ -36,6 +36,9 @@ func (d *digest) add(name, value []byte, score float64) {
 	if d.holds == shard.TypeList { // Its places differ from the source's, and its order does not.
 		name = strconv.AppendInt(nil, int64(d.members), 10)
 	}
+	if d.holds == shard.TypeStream {
+		value = command.Member{Name: name, Value: value}.Replicated()
+	}
 	d.members++
 	d.sum += xxh3.HashSeed(value, xxh3.HashSeed(name, math.Float64bits(score)))
 }

@@ -38,10 +38,10 @@ func (d *dump) visit(visit rdb.Visitor) error {
 }
 
 func isForeign(kind value) bool {
-	return !slices.Contains([]string{"none", "string", "hash", "list", "set", "zset"}, string(kind.text))
+	return !slices.Contains([]string{"none", "string", "hash", "list", "set", "stream", "zset"}, string(kind.text))
 }
 
-// eachDump fetches keys. It asks for their types first, so that a busy stream is not sent again and again.
+// eachDump fetches keys. It asks for their types first, so that a busy key which Cascade cannot hold is not sent again and again.
 func (f *follower) eachDump(ctx context.Context, keys []string, take func(*dump) error) error {
 	for keys := range slices.Chunk(keys, dumpsAtOnce) {
 		dumps, questions := make([]dump, len(keys)), make([][]string, len(keys))

@@ -100,8 +100,7 @@ func TestImportOfAFile(t *testing.T) {
 	}
 
 	must(t, cluster.redis.HSet(ctx, "hash:plain", "earlier", "1").Err())
-	cluster.startImport(t, "--from", sample).expect(1, "2 keys were left out", "imported and checked 18 keys",
-		`"stream": it is a stream`, `"elsewhere": it is in database 3`)
+	cluster.startImport(t, "--from", sample).expect(1, "1 keys were left out", "imported and checked 19 keys", `"elsewhere": it is in database 3`)
 	if got := cluster.redis.HPExpireTime(ctx, "fields:plain", "a").Val(); !slices.Equal(got, []int64{4102444800000}) {
 		t.Errorf("a field expires at %v", got)
 	}

@@ -88,7 +88,8 @@ var templates = strings.Split(`SET K N,SET K N EX 90N,SET K N KEEPTTL,SET K N NX
 	`INCRBYFLOAT K 0.N,APPEND K N,SETRANGE K N x,EXPIRE K 90N,PEXPIRE K 2,PERSIST K,RENAME K K,COPY K K,HSET K N N N N,HDEL K N,HINCRBY K N N,HINCRBYFLOAT K N 0.N,`+
 	`HEXPIRE K 90N FIELDS 2 N N,HPEXPIRE K 1N FIELDS 1 N,HPERSIST K FIELDS 1 N,HSETEX K EX 90N FIELDS 1 N N,HSETEX K FNX PX 2N FIELDS 1 N N,HGETEX K EX 80N FIELDS 1 N,`+
 	`SADD K N N N,SREM K N,SPOP K,SMOVE K K N,SUNIONSTORE K K K,ZADD K N.N N N N,ZADD K GT N N,ZINCRBY K 0.N N,ZPOPMIN K,ZREMRANGEBYRANK K 0 -4,ZUNIONSTORE K 2 K K,GEOADD K N N N,PUBLISH K N,`+
-	`LPUSH K N N,RPUSH K N N N,LPOP K,RPOP K 2,LMOVE K K LEFT RIGHT,RPOPLPUSH K K,LREM K 0 N,LSET K 1 N,LINSERT K AFTER N N,LTRIM K 1 -1,LMPOP 2 K K LEFT COUNT 2`, ",")
+	`LPUSH K N N,RPUSH K N N N,LPOP K,RPOP K 2,LMOVE K K LEFT RIGHT,RPOPLPUSH K K,LREM K 0 N,LSET K 1 N,LINSERT K AFTER N N,LTRIM K 1 -1,LMPOP 2 K K LEFT count 2,`+
+	`XADD K * f N,XADD K maxlen ~ N * N N,XGROUP CREATE K g 0 MKSTREAM,XREADGROUP GROUP g cN count 2 STREAMS K >,XAUTOCLAIM K g cN 0 0 count 1,XTRIM K maxlen N,XGROUP delconsumer K g cN`, ",")
 
 // churn writes at random until stop is called.
 func churn(t testing.TB, client redis.UniversalClient) (stop func()) {
@@ -143,6 +144,8 @@ func contents(t *testing.T, servers ...*redis.Client) map[string]content {
 				held.value += fmt.Sprint(c.SMembersMap(ctx, key).Val())
 			case "list":
 				held.value += fmt.Sprint(c.LRange(ctx, key, 0, -1).Val())
+			case "stream":
+				held.value += fmt.Sprint(c.XRange(ctx, key, "-", "+").Val(), c.XPending(ctx, key, "g").Val())
 			case "zset":
 				held.value += fmt.Sprint(c.ZRangeWithScores(ctx, key, 0, -1).Val())
 			}
@@ -208,6 +211,8 @@ func TestFollowingAServerWithTLSAndAPassword(t *testing.T) {
 	run(ctx, from, "ACL SETUSER mover on >secret ~* +psync +replconf +role +info +select +command +type +dump +pttl +time +multi +exec")
 	from.repeat(t, 20_000, `"ZADD", "large", i / 7, i`)
 	from.repeat(t, 20_000, `"LPUSH", "queue", i`)
+	from.repeat(t, 2000, `"XADD", "events", i, "n", i % 7 == 0 and "seven" or i, "f" .. i % 50, ""`)
+	run(ctx, from, "XDEL events 5 700", "XGROUP CREATE events g 0", "XREADGROUP GROUP g first COUNT 900 STREAMS events >")
 	from.repeat(t, 3, `"HSET", "wide", i, string.rep("x", 2^20)`)
 	stop := churn(t, from)
 	mover := cluster.startImport(t, "--follow", isPrimary, "--from", "rediss://mover:secret@127.0.0.1:"+tlsPort, "--from-ca", identity, "--from-cert", identity, "--from-key", identity)
@@ -225,6 +230,7 @@ func TestFollowingAServerWithTLSAndAPassword(t *testing.T) {
 	eventually(t, "they have expired", func() bool { return cluster.redis.Exists(ctx, "revived", "counted").Val() == 0 })
 	must(t, mover.Process.Signal(syscall.SIGCONT))
 	run(ctx, from, "RPOPLPUSH queue active", "LMOVE queue active LEFT LEFT", "RPOPLPUSH queue queue", "BRPOP queue 1")
+	run(ctx, from, "XREADGROUP GROUP g second COUNT 9 STREAMS events >", "XACK events g 1 3", "XCLAIM events g second 0 4", "XADD events MAXLEN 1500 * n last", "XAUTOCLAIM events g third 0 0")
 	mover.awaitReports(2)
 
 	stop()

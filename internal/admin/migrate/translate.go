@@ -31,6 +31,7 @@ func translate(name string, words [][]byte, level shard.Level) []shard.Op {
 		return translatePlan(call)
 	case (name == "lmove" || name == "rpoplpush") && call.Level <= level:
 		return translateMove(call)
+	case call.ReplaysAlike() && call.Level <= level:
 	case call.Command.Keys != command.OneKey, call.Has(command.Timed) && !namesNoLifetime(name, words):
 		return nil // What else it depends on may differ here.
 	case call.Level > level, len(words) > shard.MaxBatchKeys:

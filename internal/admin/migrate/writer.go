@@ -181,8 +181,8 @@ func (l *loader) store(ctx context.Context, key *rdb.Key) (err error) {
 		unfit = otherDatabase(key.Database)
 	case key.Foreign != "":
 		unfit = "it is " + key.Foreign
-	case key.Type == shard.TypeList && l.Level < shard.Level5:
-		unfit = fmt.Sprintf("it is a list, which needs feature level %d", shard.Level5)
+	case key.Type >= shard.TypeList && l.Level < shard.Level5:
+		unfit = fmt.Sprintf("it is a %v, which needs feature level %d", key.Type, shard.Level5)
 	default:
 		unfit = cmp.Or(misnamed(key.Name), tooLarge("its value", key.Value, shard.MaxValueBytes))
 	}
@@ -208,6 +208,9 @@ func (l *loader) storeMembers(ctx context.Context, key *rdb.Key) (unfit string, 
 	for m := range key.Members {
 		if unfit = cmp.Or(tooLarge("a member's name", m.Name, shard.MaxKeyBytes), tooLarge("a member's value", m.Value, shard.MaxValueBytes)); unfit != "" {
 			return unfit, l.write(ctx, deletion(key.Name))
+		}
+		if key.Type == shard.TypeStream && !m.FitsStream() {
+			return "the name of one of its groups or consumers is too long", l.write(ctx, deletion(key.Name))
 		}
 		if m.HasLifetime() && l.Level < shard.Level5 {
 			return fmt.Sprintf("its fields expire, which needs feature level %d", shard.Level5), l.write(ctx, deletion(key.Name))

@@ -11,9 +11,6 @@ func (r *reader) skipForeign(e encoding) string {
 	case e == moduleValue:
 		r.skipModule()
 		return "of a module's type"
-	case e == stream1, e == stream2, e == stream3, redis && (e == redisStream4 || e == redisStream5):
-		r.skipStream(e)
-		return "a stream"
 	case !redis && e == valkeyPathHash:
 		r.repeat(func() { r.skipStrings(1); r.repeat(func() { r.skipStrings(2) }) })
 		return "a path hash"
@@ -33,40 +30,7 @@ func (r *reader) skipForeign(e encoding) string {
 	}
 }
 
-const timeBytes, streamIDBytes = 8, 16
-
-func (r *reader) skipStream(e encoding) {
-	skipIDs := func() { r.repeat(func() { r.skip(streamIDBytes) }) }
-	r.repeat(func() { r.skipStrings(2) }) // Its entries.
-	if r.skipLengths(3); e >= stream2 {
-		r.skipLengths(5)
-	}
-	r.repeat(func() { // Its groups.
-		r.skipStrings(1)
-		if r.skipLengths(2); e >= stream2 {
-			r.skipLengths(1)
-		}
-		r.repeat(func() { r.skip(streamIDBytes + timeBytes); r.skipLengths(1) })
-		r.repeat(func() { // The group's consumers.
-			r.skipStrings(1)
-			if r.skip(timeBytes); e >= stream3 {
-				r.skip(timeBytes)
-			}
-			skipIDs()
-		})
-		if e >= redisStream5 {
-			skipIDs()
-		}
-	})
-	if e >= redisStream4 {
-		r.skipLengths(2)
-		r.repeat(func() { // Its producers.
-			r.skipStrings(1)
-			r.repeat(func() { r.skipStrings(1); r.skipLengths(2) })
-		})
-		r.skipLengths(2)
-	}
-}
+const timeBytes = 8
 
 // skipModule passes a module's id and its fields.
 func (r *reader) skipModule() {

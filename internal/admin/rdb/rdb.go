@@ -26,7 +26,7 @@ type Key struct {
 	Database  Database
 	Name      []byte
 	ExpiresAt shard.WallTime // Zero means never.
-	// Foreign says what the key holds, such as "a stream", if Cascade has no such type. The fields below are then unset.
+	// Foreign says what the key holds, such as "an array", if Cascade has no such type. The fields below are then unset.
 	Foreign string
 	Type    shard.Type
 	Value   []byte

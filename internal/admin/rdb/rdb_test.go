@@ -7,9 +7,12 @@ import (
 	"io"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 var servers = []string{"redis-6.2", "redis-8.8", "valkey-9.1"}
@@ -51,8 +54,13 @@ func TestSnapshotsOfRealServers(t *testing.T) {
 			"string:expiring": "v in 0 until 4102444800123", "elsewhere": "v in 3 until 0", "hash:plain": "hash a=1 b=LONG",
 			"hash:packed": "hash a=5 b=127 c=-4000 d=30000 e=-8000000 f=2000000000 g=-9000000000000 h= i=LONG j=HUGE k=end in 0 until 4102444800456",
 			"set:16":      "set -2= 1=", "set:64": "set -9000000000000= 1=", "set:packed": "set 1= a=", "set:plain": "set a= LONG=",
-			"zset:packed": "zset 4=/3 a=/1.5 b=/-Inf d=/1e+300", "zset:plain": "zset a=/0.1 LONG=/+Inf", "list": "list 0=a 1=LONG", "stream": "a stream",
+			"zset:packed": "zset 4=/3 a=/1.5 b=/-Inf d=/1e+300", "zset:plain": "zset a=/0.1 LONG=/+Inf", "list": "list 0=a 1=LONG",
 		}
+		want["stream"] = map[string]string{
+			"redis-6.2":  "consumer 5:group consumer=1 T T entry 1-1=AB group group=1-1 -1 1 1 1-1 pending 5:group 1-1=T 1 consumer state=1-1 0-0 1",
+			"redis-8.8":  "consumer 5:group consumer=1 T T entry 1-1=AB entry T-0=AB group group=T-0 2 1 2 1-1 pending 5:group 1-1=0 1  pending 5:group T-0=T 1 consumer state=T-0 0-0 2",
+			"valkey-9.1": "consumer 5:group consumer=1 T T entry 1-1=AB group group=1-1 1 1 1 1-1 pending 5:group 1-1=T 1 consumer state=1-1 0-0 1",
+		}[server]
 		if server != "redis-6.2" {
 			want["fields:packed"], want["fields:plain"] = "hash a=b@4102444800000", "hash a=LONG@4102444800000"
 		}
@@ -61,7 +69,10 @@ func TestSnapshotsOfRealServers(t *testing.T) {
 		}
 		got, snapshot := map[string]string{}, open(snapshotOf(t, server))
 		_, err := scan(snapshot, func(key *Key) error {
-			got[string(key.Name)] = describe(key)
+			if got[string(key.Name)] = describe(key); key.Type == shard.TypeStream {
+				short := strings.NewReplacer("stream ", "", "*2\r\n$1\r\na\r\n$1\r\nb\r\n", "AB").Replace(got["stream"])
+				got["stream"] = regexp.MustCompile(`\d{13}`).ReplaceAllString(short, "T")
+			}
 			return nil
 		})
 		if err != nil || !maps.Equal(got, want) {

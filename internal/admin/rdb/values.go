@@ -71,6 +71,9 @@ var layouts = map[encoding]layout{
 // visit reads all of a key's value, whether or not the visitor wants it.
 func (r *reader) visit(e encoding, key *Key, visit Visitor) error {
 	layout, unread := layouts[e]
+	if r.isStream(e) {
+		layout.holds, unread = shard.TypeStream, true
+	}
 	if r.hasDeadlines(e) {
 		layout.holds, unread = shard.TypeHash, true
 	}
@@ -176,6 +179,10 @@ func (r *reader) members(e encoding, take func(command.Member)) {
 		return
 	}
 	layout := layouts[e]
+	if r.isStream(e) {
+		r.streamMembers(e, take)
+		return
+	}
 	if layout.holds == shard.TypeList {
 		r.listMembers(e, take)
 		return

@@ -95,6 +95,13 @@ func (s services) checkUntouched(t *testing.T) {
 
 // callsOn returns a command with otherKey in each place that it has for a key, up to the third.
 func callsOn(t *testing.T, c *command.Command) (calls [][]string) {
+	if c.Keys == command.StreamKeys {
+		options := []string{c.Name, "streams"}
+		if c.Has(command.Writes) {
+			options = []string{c.Name, "group", "g", "c", "streams"}
+		}
+		return [][]string{append(options, otherKey, "0"), append(options, ownKey, otherKey, "0", "0"), append(options, otherKey, ownKey, "0", "0")}
+	}
 	fillers, found := []string{ownKey, "1", "2", "usage", otherKey}, map[[2]int]bool{}
 	var extend func(words []string, left int)
 	extend = func(words []string, left int) {

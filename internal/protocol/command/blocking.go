@@ -13,17 +13,38 @@ import (
 // The engine never waits. It runs a command that Blocks as Redis does inside a transaction, with a null reply if there is
 // nothing to take. That changes nothing, and so is not logged. The client's server then waits, and tries again.
 
+// longestWait can still be added to the time.
+const longestWait = 100 * 365 * 24 * time.Hour
+
+var errNegativeTimeout = invalid("timeout is negative")
+
 // Wait is what a call waits for after a null reply.
 type Wait struct {
-	Keys    [][]byte // It goes on once one of these holds something of the Type.
-	Type    shard.Type
+	Keys [][]byte // It goes on once one of these holds something of the Type.
+	Type shard.Type
+	// Shared says that those who wait with the same Group take from each other. Any other waiter only reads.
+	Shared  bool
+	Group   []byte
 	Count   int           // The most that it takes at once.
 	Timeout time.Duration // Zero sets no limit.
 }
 
-// Wait takes a call that Blocks, and that the engine has accepted.
+// MayWait reports that a call which Blocks has been asked to.
+func (c Call) MayWait() bool {
+	if c.Command.Keys != StreamKeys {
+		return true
+	}
+	o, _, _ := c.streamRead()
+	return o.blocks
+}
+
+// Wait takes a call that MayWait, and that the engine has accepted.
 func (c Call) Wait() Wait {
-	w := Wait{Keys: c.Keys, Type: shard.TypeList, Count: 1}
+	if c.Command.Keys == StreamKeys {
+		o, _, _ := c.streamRead()
+		return Wait{Keys: c.Keys, Type: shard.TypeStream, Shared: o.grouped, Group: o.group, Count: 1, Timeout: o.timeout}
+	}
+	w := Wait{Keys: c.Keys, Type: shard.TypeList, Shared: true, Count: 1}
 	w.Timeout, _ = c.timeout()
 	if c.Command.Keys == TwoKeys {
 		w.Keys = c.Keys[:1]
@@ -44,7 +65,6 @@ func IsNull(reply []byte) bool {
 }
 
 func (c Call) timeout() (time.Duration, *wire.Refusal) {
-	const longest = 100 * 365 * 24 * time.Hour // It can still be added to the time.
 	word := c.Arguments[len(c.Arguments)-1]
 	if c.Command.Keys == TimeoutAndCountedKeys {
 		word = c.Arguments[0]
@@ -54,11 +74,11 @@ func (c Call) timeout() (time.Duration, *wire.Refusal) {
 	case !ok || !inRange:
 		return 0, invalid("timeout is not a float or out of range")
 	case milliseconds < 0:
-		return 0, invalid("timeout is negative")
+		return 0, errNegativeTimeout
 	case milliseconds >= math.MaxInt64:
 		return 0, invalid("timeout is out of range")
 	default:
-		return time.Duration(min(milliseconds, float64(longest.Milliseconds()))) * time.Millisecond, nil
+		return time.Duration(min(milliseconds, float64(longestWait.Milliseconds()))) * time.Millisecond, nil
 	}
 }
 

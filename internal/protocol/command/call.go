@@ -53,6 +53,10 @@ func (c *Command) Split(words [][]byte) (Call, *wire.Refusal) {
 		return Call{c, [][]byte{{}}, words}, nil
 	case c.Keys == noKeys:
 		return Call{c, nil, words}, nil
+	case c.Keys == SubcommandKey:
+		return Call{c, words[1:2], slices.Concat(words[:1], words[2:])}, nil
+	case c.Keys == StreamKeys:
+		return c.splitStreams(words)
 	case c.Keys == KeysAndTimeout:
 		return Call{c, words[:len(words)-1], words[len(words)-1:]}, nil
 	case c.Keys == TimeoutAndCountedKeys:
@@ -112,7 +116,7 @@ func (c *Command) takes(words int) bool { return words == c.Arity || c.Arity < 0
 func (c *Command) fits(keys, arguments int) bool {
 	words := 1 + keys + arguments
 	switch c.Keys {
-	case OneKey:
+	case OneKey, SubcommandKey:
 		return keys == 1 && c.takes(words)
 	case TwoKeys:
 		return keys == 2 && c.takes(words)
@@ -120,6 +124,8 @@ func (c *Command) fits(keys, arguments int) bool {
 		return arguments == 0 && c.takes(words)
 	case KeyPairs:
 		return keys == arguments
+	case StreamKeys:
+		return arguments > keys
 	case KeysAndTimeout:
 		return arguments == 1
 	case TimeoutAndCountedKeys:

@@ -11,7 +11,7 @@ import (
 
 // This file shows stored and logged collections as members, for feeds and backups.
 
-// Member is a field of a hash with its Value, a member of a sorted set with its Score, a member of a set, or a ListMember.
+// Member is a field of a hash with its Value, a member of a sorted set with its Score, a member of a set, a ListMember, or a part of a stream as streamformat.go has it.
 type Member struct {
 	Name, Value []byte
 	Score       float64
@@ -38,7 +38,7 @@ func Size(head shard.Row) int {
 	return size
 }
 
-// Members yields those that lie in a head: all of a small collection, and none of a large one.
+// Members yields those that lie in a head: all of a small collection, and of a large one only a stream's state.
 func Members(head shard.Row) iter.Seq[Member] {
 	return func(yield func(Member) bool) {
 		if head.Type == shard.TypeList {
@@ -49,6 +49,8 @@ func Members(head shard.Row) iter.Seq[Member] {
 					return
 				}
 			}
+		} else if head.Type == shard.TypeStream|shard.Large {
+			yield(parseStreamHead(head.Value).Member())
 		} else if _, items := cutCount(head.Value); !head.Type.IsLarge() {
 			eachItem(items, func(it item) bool { return yield(it.member(head.Type)) })
 		}
@@ -59,6 +61,9 @@ func Members(head shard.Row) iter.Seq[Member] {
 func MemberOf(name, value []byte) (_ Member, ok bool) {
 	if isListElement(name) {
 		return ListMember(int64(placeIn(name)), value), true
+	}
+	if isStreamElement(name) {
+		return streamMember(name, value), true
 	}
 	if len(name) > hashBytes && name[0] == hashMark {
 		f := fieldOf(name, value)
@@ -84,7 +89,7 @@ func AddOp(key []byte, t shard.Type, members []Member) shard.Op {
 	}
 	for _, m := range members {
 		switch t &^ shard.Large {
-		case shard.TypeHash, shard.TypeList:
+		case shard.TypeHash, shard.TypeList, shard.TypeStream:
 			call.Arguments = append(call.Arguments, m.Name, m.Value)
 		case shard.TypeSortedSet:
 			call.Arguments = append(call.Arguments, AppendScore(nil, m.Score), m.Name)
@@ -92,7 +97,7 @@ func AddOp(key []byte, t shard.Type, members []Member) shard.Op {
 			call.Arguments = append(call.Arguments, m.Name)
 		}
 	}
-	call.Command = byName[[...]string{shard.TypeHash: "hset", shard.TypeSet: "sadd", shard.TypeSortedSet: "zadd", shard.TypeList: "cs.lput"}[t&^shard.Large]]
+	call.Command = byName[[...]string{shard.TypeHash: "hset", shard.TypeSet: "sadd", shard.TypeSortedSet: "zadd", shard.TypeList: "cs.lput", shard.TypeStream: "cs.xput"}[t&^shard.Large]]
 	return call.Op(shard.RESP2)
 }
 
@@ -138,6 +143,8 @@ func (c *Change) gather(effect shard.Effect) {
 	switch name := shard.ElementKey(effect.Key).Name(); {
 	case effect.Kind == shard.ClearElements:
 		*c = Change{Whole: true}
+	case isStreamElement(name):
+		c.gatherInStream(effect.Kind, streamMember(name, effect.Value))
 	case len(name) <= hashBytes || name[0] == placeMark:
 	case effect.Kind == shard.DeleteElement && isListElement(name):
 		c.remove(ListMember(int64(placeIn(name)), nil).Name)
@@ -158,6 +165,18 @@ func (c *Change) remove(name []byte) {
 		c.Members = slices.DeleteFunc(c.Members, func(m Member) bool { return bytes.Equal(m.Name, name) })
 	} else {
 		c.Removed = append(c.Removed, name)
+	}
+}
+
+// gatherInStream allows for an XADD that trims its own entry. No other command removes what it has stored.
+func (c *Change) gatherInStream(kind shard.EffectKind, m Member) {
+	if len(c.Members) == 1 && bytes.Equal(c.Members[0].Name, m.Name) {
+		c.Members = nil
+	}
+	if kind == shard.PutElement {
+		c.Members = append(c.Members, m)
+	} else {
+		c.Removed = append(c.Removed, m.Name)
 	}
 }
 

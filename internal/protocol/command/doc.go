@@ -1,6 +1,6 @@
 // Package command is the one engine for Redis's commands on keys of every type. It is pure.
 //
-// table.go lists the commands. Their bodies are in strings.go, keys.go, hashes.go, lists.go, sets.go and sortedsets.go.
+// table.go lists the commands. Their bodies are in strings.go, keys.go, hashes.go, lists.go, sets.go, sortedsets.go and streams.go.
 // A script is a command that runs others, through an Interpreter that only servers have (script.go).
 // Every interface parses a user's words into a Call, and sends that as a shard.Command:
 //

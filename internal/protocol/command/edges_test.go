@@ -59,6 +59,22 @@ var forms = map[string]string{
 	"blmpop":                    "0 REPEATS [ KEY ] left count COUNT",
 	"cs.lput":                   "KEY [ COUNT VALUE ]",
 	"cs.ldel":                   "KEY [ COUNT ]",
+	"xlen":                      "KEY",
+	"xadd":                      "KEY maxlen COUNT * [ NAME VALUE ]",
+	"xtrim":                     "KEY maxlen COUNT",
+	"xdel cs.xdel":              "KEY [ ID ]",
+	"xsetid":                    "KEY ID",
+	"xrange xrevrange":          "KEY ID ID count COUNT",
+	"xgroup":                    "create KEY NAME ID",
+	"xread cs.xpin":             "count COUNT streams [ KEY ] [ ID ]",
+	"xreadgroup":                "group g NAME count COUNT streams [ KEY ] [ > ]",
+	"xack":                      "KEY g [ ID ]",
+	"xclaim":                    "KEY g NAME 0 [ ID ] force",
+	"xautoclaim":                "KEY g NAME 0 ID count COUNT",
+	"xpending":                  "KEY g ID ID COUNT",
+	"xinfo":                     "stream KEY full count COUNT",
+	"cs.xput":                   "KEY [ state VALUE ]",
+	"cs.xscan":                  "KEY 0 count COUNT",
 	"cs.lscan":                  "KEY 0 count COUNT",
 
 	"get strlen getdel incr decr type ttl pttl expiretime pexpiretime persist": "STRING",
@@ -98,6 +114,7 @@ var edges = map[string][]string{
 	"COUNT":   {"0", "1", "-1", "-2", "5000", "-99999", "-290000", "-699050", "4611686018427387903", "-4611686018427387903"},
 	"SCORE":   {"1", "#", "-inf", "+inf", "5e-324", "1.7976931348623157e308", "0." + strings.Repeat("7", 800)},
 	"FLOAT":   {"1", "1e-4900", "1e4900", strings.Repeat("7", 4900)},
+	"ID":      {"0", "#", "77", "99999999"},
 	"END":     {"-", "+", "[1", "(" + strings.Repeat("9", shard.MaxValueBytes-1)},
 	"PATTERN": {"*", "*1*", "*" + strings.Repeat("x", 500) + "y", "*[" + strings.Repeat("y", shard.MaxValueBytes-3) + "]"},
 }
@@ -113,7 +130,7 @@ func formOf(name string) (string, bool) {
 
 // initialOf returns the first letter of the keys that suit a command.
 func initialOf(name string) string {
-	if name = strings.TrimPrefix(name, "b"); strings.IndexAny(name, "hsz") == 0 {
+	if name = strings.TrimPrefix(strings.TrimPrefix(name, "cs."), "b"); strings.IndexAny(name, "hsxz") == 0 {
 		return name[:1]
 	}
 	return "l"
@@ -192,18 +209,32 @@ func (c *counted) Walk(key []byte, w shard.Walk, visit func(name, value []byte) 
 	}
 }
 
+// streamMemberAtTheEdges gives a stream a group without consumers, and then entries.
+func streamMemberAtTheEdges(i int, wide bool) Member {
+	value := []byte("1")
+	if wide {
+		value = []byte(padded(""))
+	}
+	if i == 0 {
+		return Group{}.Member([]byte("g"))
+	}
+	return EntryMember(StreamID{Time: uint64(i)}, [][]byte{[]byte("field"), value})
+}
+
 // collectionsAtTheEdges has every key of edges, in each type.
 func collectionsAtTheEdges() *counted {
 	rows, c := map[string]shard.Row{}, new(counted)
 	c.Lookup = func(key []byte) shard.Row { return rows[string(key)] }
 	rows["number"] = shard.Row{Version: 1, Value: []byte("7"), ExpiresAt: now + 1}
 	rows["longest"] = shard.Row{Version: 1, Value: make([]byte, shard.MaxValueBytes)}
-	for letter, kind := range map[string]shard.Type{"h": shard.TypeHash, "s": shard.TypeSet, "z": shard.TypeSortedSet, "l": shard.TypeList} {
+	for letter, kind := range map[string]shard.Type{"h": shard.TypeHash, "s": shard.TypeSet, "z": shard.TypeSortedSet, "l": shard.TypeList, "x": shard.TypeStream} {
 		for key, size := range map[string]int{"tiny": 2, "many": 10_000, "wide": 5000, padded("key"): 5000} {
 			members := make([]Member, size)
 			for i := range members {
 				members[i] = Member{Name: fmt.Append(nil, i), Value: []byte("1"), Score: float64(i) / 3}
-				if key == "wide" && kind == shard.TypeList { // It has gaps too.
+				if kind == shard.TypeStream {
+					members[i] = streamMemberAtTheEdges(i, key == "wide")
+				} else if key == "wide" && kind == shard.TypeList { // It has gaps too.
 					members[i] = ListMember(int64(2*i), []byte(padded(fmt.Sprint(i))))
 				} else if key == "wide" {
 					members[i].Name = []byte(padded(fmt.Sprint(i)))

@@ -44,6 +44,9 @@ func elementPrefixes(t shard.Type) [][]byte {
 	if t == shard.TypeSortedSet || t == shard.TypeHash {
 		return [][]byte{memberPrefixes[t], placePrefix}
 	}
+	if t == shard.TypeStream {
+		return [][]byte{entryPrefix, groupsPrefix}
+	}
 	if t == shard.TypeList {
 		return [][]byte{listPrefix}
 	}

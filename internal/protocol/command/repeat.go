@@ -18,6 +18,9 @@ func Repeated(ops []shard.Op, first shard.PackedOutcome) shard.PackedOutcome {
 	if len(ops) != 1 || ops[0].Kind != shard.OpCommand || len(ops[0].Value) == 0 {
 		return reused
 	}
+	if c := Of(&ops[0]); c != nil && c.Keys == StreamKeys { // Reword cannot turn its reply into a map.
+		return reused
+	}
 	other := ops[0]
 	other.Value = bytes.Clone(other.Value)
 	if other.Value[0] = byte(shard.RESP2+shard.RESP3) - other.Value[0]; !first.Answers([]shard.Op{other}) {

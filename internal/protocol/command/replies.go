@@ -11,13 +11,13 @@ import (
 // This file has the ops that have replies, and makes an evaluation a Store.
 
 func (e *evaluation) command(op *shard.Op) (int64, shard.Failure) {
-	switch reply, refusal := e.runner.Change(e, op.Key, op.Value); {
+	switch reply, _ := e.runner.Change(e, op.Key, op.Value); {
 	case e.runner.Stopped():
 		return 0, shard.EffectsTooLarge
 	case reply[0] == ':':
 		n, _ := ParseInteger(reply[1 : len(reply)-len("\r\n")])
 		return n, shard.NoFailure
-	case !op.Optional && (refusal != nil || reply[0] == '-' && IsScript(op.Value)):
+	case !op.Optional && reply[0] == '-':
 		e.reply = bytes.Clone(reply)
 		return 0, shard.CommandFailed
 	default:

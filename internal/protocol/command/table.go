@@ -46,6 +46,8 @@ const (
 	WholeDatabase     // It names none, and concerns them all.
 	KeysAndTimeout    // The timeout is the last word.
 	TimeoutAndCountedKeys
+	SubcommandKey // One, behind any word.
+	StreamKeys    // They follow options and the word STREAMS, and an id follows for each.
 	noKeys
 )
 
@@ -209,6 +211,26 @@ var Commands = []Command{
 	{"lindex", 3, OneKey, shard.Level5, Reads, onList(getValue)},
 	{"lrange", 4, OneKey, shard.Level5, Reads, onListRange(getValues)},
 	{"lpos", -3, OneKey, shard.Level5, Reads, action(findValues)},
+
+	{"xadd", -5, OneKey, shard.Level5, Writes | Timed, action(addEntry)},
+	{"xtrim", -4, OneKey, shard.Level5, Writes | CountsChanges, action(trimEntries)},
+	{"xdel", -3, OneKey, shard.Level5, Writes | CountsChanges, action(deleteEntries)},
+	{"xsetid", -3, OneKey, shard.Level5, Writes, action(setLastID)},
+	{"xgroup", -3, SubcommandKey, shard.Level5, Writes | Timed, action(manageGroup)},
+	{"xreadgroup", -7, StreamKeys, shard.Level5, Writes | Timed | Pops | Blocks, action(readStreams)},
+	{"xack", -4, OneKey, shard.Level5, Writes | CountsChanges, action(acknowledge)},
+	{"xclaim", -6, OneKey, shard.Level5, Writes | Timed, action(claimEntries)},
+	{"xautoclaim", -6, OneKey, shard.Level5, Writes | Timed, action(claimIdleEntries)},
+	{"cs.xput", -4, OneKey, shard.Level5, Writes | Internal, action(putStreamMembers)},
+	{"cs.xdel", -3, OneKey, shard.Level5, Writes | Internal, action(deleteStreamMembers)},
+	{"cs.xscan", 5, OneKey, shard.Level5, Reads | Internal, action(scanStreamMembers)},
+	{"cs.xpin", -4, StreamKeys, shard.Level5, Reads | Internal, action(pinIDs)},
+	{"xlen", 2, OneKey, shard.Level5, Reads, action(countEntries)},
+	{"xrange", -4, OneKey, shard.Level5, Reads, getEntries(forward)},
+	{"xrevrange", -4, OneKey, shard.Level5, Reads, getEntries(backward)},
+	{"xread", -4, StreamKeys, shard.Level5, Reads | Blocks, action(readStreams)},
+	{"xpending", -3, OneKey, shard.Level5, Reads | Timed, action(listPending)},
+	{"xinfo", -3, SubcommandKey, shard.Level5, Reads | Timed, action(describeStream)},
 
 	{"zadd", -4, OneKey, anyLevel, Writes, action(addScored)},
 	{"zincrby", 4, OneKey, anyLevel, Writes, action(incrementScore)},

@@ -13,7 +13,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
-// A command that blocks is an ordinary write, which is tried again whenever the server's waiting.Room calls it.
+// A command that blocks is an ordinary write or read, which is tried again whenever the server's waiting.Room calls it.
 // Each try has an id of its own, and is settled before the next. So at most one of them pops, whatever fails meanwhile.
 
 const (
@@ -42,7 +42,16 @@ func (c *conn) block(a args) {
 		c.fail(bad)
 		return
 	}
-	b, began := &blocked{conn: c, step: c.commandStep(call)}, clock.Now()
+	if !call.MayWait() {
+		c.startStep(new(c.commandStep(call)))
+		return
+	}
+	began := clock.Now()
+	call, pinned := c.pin(call)
+	if !pinned {
+		return
+	}
+	b := &blocked{conn: c, step: c.commandStep(call)}
 	b.step.reply = b.takeReply
 	b.try()
 	if !b.empty {
@@ -62,6 +71,7 @@ func (c *conn) block(a args) {
 		return
 	}
 	for b.await(w, deadline) {
+		c.server.backend.session.Observe(id, w.CalledAt()) // A read must not ask a copy that has yet to hear of the change.
 		b.try()
 		if !b.empty {
 			w.Leave(b.position)
@@ -73,6 +83,22 @@ func (c *conn) block(a args) {
 	b.giveUp()
 }
 
+// pin returns a call that means the same at every try. If it cannot, it has replied with why.
+func (c *conn) pin(call command.Call) (_ command.Call, pinned bool) {
+	if call.Has(command.Reads) {
+		c.settle() // So that it shares no entry with the writes before it.
+	}
+	query, needed := call.Pinning()
+	if !needed {
+		return call, true
+	}
+	s := c.commandStep(query)
+	s.reply = func(_ *output, r *result) { call, pinned = call.Pinned(r.rows[0].Value), true }
+	c.startStep(&s)
+	c.settle()
+	return call, pinned
+}
+
 // try writes the reply, unless the keys are empty.
 func (b *blocked) try() {
 	b.empty, b.position = false, 0
@@ -81,13 +107,16 @@ func (b *blocked) try() {
 }
 
 func (b *blocked) takeReply(o *output, r *result) {
-	reply := r.replyOf(0)
+	reads, reply := b.step.queries != nil, r.replyOf(0)
+	if reads {
+		reply = r.rows[0].Value
+	}
 	switch b.empty = command.IsNull(reply); {
-	case b.empty && r.unlogged:
+	case b.empty && (r.unlogged || reads):
 		b.position = r.position
 	case b.empty:
 		b.position = r.position - 1 // Another client's push may follow the try in their shared entry.
-	case len(reply) > 0 && reply[0] == '-':
+	case reads || len(reply) > 0 && reply[0] == '-':
 		o.Ready(reply)
 	default:
 		b.position = r.position
@@ -133,7 +162,7 @@ func (b *blocked) await(w *waiting.Waiter, deadline time.Time) (called bool) {
 	const firstChunkBytes = 64
 	chunk := make([]byte, firstChunkBytes)
 	for !called && !c.done && !c.closing() && (deadline.IsZero() || time.Now().Before(deadline)) {
-		switch called = w.Called(); {
+		switch called = w.CalledAt() != 0; {
 		case called:
 		case s.backlog.size() >= afterGap.bytes || !s.hasBacklogRoom():
 			time.Sleep(fullLook)

@@ -243,3 +243,35 @@ func TestBlockedCommandsHaveALimitOnTheirMemory(t *testing.T) {
 		last.gets("-OVERLOADED...")
 	})
 }
+
+func TestReadersOfAStreamAllHearOfAnEntryAndEachGroupGivesItToOne(t *testing.T) {
+	blockingTest(t, func(n *newsCluster, _ *Server, c *client, block func(string) *client) {
+		c.play("XADD {s}x 1 old v => '1-0'\nXGROUP CREATE {s}x g $ => +OK\nXGROUP CREATE {s}x h $ => +OK")
+		waiters := []*client{
+			block("XREAD BLOCK 0 STREAMS {s}absent {s}x $ $"), block("XREAD BLOCK 0 STREAMS {s}x 1"),
+			block("XREADGROUP GROUP g first BLOCK 0 STREAMS {s}x >"), block("XREADGROUP GROUP h first BLOCK 0 STREAMS {s}x >"),
+		}
+		later, last := block("XREAD BLOCK 0 STREAMS {s}x 2"), block("XREAD BLOCK 0 STREAMS {s}new +")
+		var others []*client
+		for i := range 20 {
+			others = append(others, block(fmt.Sprintf("XREADGROUP GROUP g c%d BLOCK 0 STREAMS {s}x >", i)))
+		}
+		before := n.tries.Load()
+		time.Sleep(time.Minute)
+		c.play("XADD {s}x 2 f v => '2-0'")
+		for _, waiter := range waiters {
+			waiter.gets("[['{s}x' [['2-0' ['f' 'v']]]]]")
+		}
+		if rest(); n.tries.Load()-before > 4 {
+			t.Errorf("an entry for two groups took %d tries", n.tries.Load()-before)
+		}
+		c.pipeline("MULTI", "XADD {s}new 1 a 1", "XADD {s}new 2 b 2", "XADD {s}x 3 f v", "EXEC")
+		last.gets("[['{s}new' [['1-0' ['a' '1']] ['2-0' ['b' '2']]]]]")
+		later.gets("[['{s}x' [['3-0' ['f' 'v']]]]]")
+		others[0].gets("[['{s}x' [['3-0' ['f' 'v']]]]]")
+		c.play("DEL {s}x => :1\nXREAD BLOCK 50 STREAMS {s}x $ => *-1\nXREAD STREAMS {s}x $ => *-1")
+		for _, waiter := range others[1:] {
+			waiter.gets("-NOGROUP...")
+		}
+	})
+}

@@ -16,7 +16,7 @@ var keySpans = [...]keySpan{
 	command.OneKey: oneKey, command.TwoKeys: {1, 2, 1}, command.OnlyKeys: allKeys, command.KeyPairs: {1, -1, 2},
 	command.CountedKeys: {2, 2, 1}, command.OneAndCountedKeys: oneKey, command.ScriptKeys: {3, 3, 1}, command.UsageKey: {2, 2, 1},
 	command.KeysAndTimeout: {1, -2, 1}, command.TimeoutAndCountedKeys: {3, 3, 1},
-	command.WordAndKeys: {2, -1, 1},
+	command.WordAndKeys: {2, -1, 1}, command.SubcommandKey: {2, 2, 1}, command.StreamKeys: {},
 }
 
 func keyCommands() (table []handler) {
@@ -33,7 +33,7 @@ func keyCommands() (table []handler) {
 			cmd.hold = holdCall
 		}
 		if row.Has(command.Blocks) {
-			cmd.start = (*conn).block
+			cmd.start, cmd.hold = (*conn).block, nil
 		}
 		if !row.HasPlan() {
 			cmd.level = row.Level

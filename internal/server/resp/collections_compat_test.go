@@ -47,10 +47,20 @@ const (
 	listForms = "LPUSH l m|RPUSH l m|LPUSH l m m m m|RPUSH l m m m m|RPUSH l m m m m m m|LPUSHX l m|RPUSHX l m m|LPOP l|RPOP l|LLEN l|LINDEX l n|LINDEX l x|LRANGE l 0 -1|" +
 		"LRANGE l n n|LRANGE l n v|LSET l n m|LSET l x m|LINSERT l where m m|LINSERT l where m m|LREM l n m|LREM l v m|LPOS l m|LPOS l m seeking seeking|LPOS l m RANK n COUNT n|" +
 		"LMOVE l l hand hand|RPOPLPUSH l l|LTRIM l 1 -2|LMPOP two l l hand|BLPOP l l wait|BRPOP l wait|BLMOVE l l hand hand wait|BRPOPLPUSH l l wait|BLMPOP wait two l l hand"
+	// No reply of these shows the time.
+	streamForms = "XADD y grow m v|XADD y grow m v|XADD y grow m v m v|XADD y grow m v|XADD y id m v|XADD y trimming grow m v|XADD y NOMKSTREAM grow m|XLEN y|XRANGE y - +|" +
+		"XRANGE y bound bound counting|XREVRANGE y bound bound counting|XDEL y id id|XREAD counting STREAMS y y from from|XREAD BLOCK 1 STREAMS y from|XREAD STREAMS y y from|" +
+		"XGROUP CREATE y g from creating|XGROUP CREATE y g 0 MKSTREAM|XGROUP CREATECONSUMER y g c|XREADGROUP GROUP g c counting STREAMS y >|XREADGROUP GROUP g c COUNT 2 STREAMS y >|" +
+		"XREADGROUP GROUP g c reading STREAMS y y next next|XACK y g id id id|XPENDING y g|XCLAIM y g c 0 id id claiming|XCLAIM y g c 99999999 id claiming|" +
+		"XAUTOCLAIM y g c 0 bound autoclaiming|~XINFO GROUPS y|~XINFO GROUPS y|TYPE y|" +
+		`EVAL "local/p=redis.call('xpending',KEYS[1],unpack(ARGV))/for/_,e/in/ipairs(p)/do/e[3]=0/end/return/p" 1 y g bound bound n whose|` +
+		`EVAL "local/s=redis.call('xinfo','stream',KEYS[1])/s[4],s[6]=0,0/return/s" 1 y|` +
+		`EVAL "local/s=redis.call('xinfo','consumers',KEYS[1],ARGV[1])/for/_,c/in/ipairs(s)/do/c[6],c[8]=0,c[8]<0/end/return/s" 1 y g`
 	// These often leave little of a collection, so they are drawn less often.
 	drasticForms = "~SPOP s all|SINTERSTORE s s s|SDIFFSTORE s s s|ZREMRANGEBYRANK z n n|ZREMRANGEBYSCORE z end end|ZREMRANGEBYLEX lex name name|ZPOPMIN z n|" +
 		"ZPOPMAX z n|ZMPOP two z z side|ZMPOP 1 z side COUNT n|ZRANGESTORE z z n n ranging|ZRANGESTORE z z end end BYSCORE|" +
 		"LPOP l n|RPOP l n|LPOP l n n|LTRIM l n n|LMPOP 1 l hand COUNT n|BLMPOP wait 2 l l hand COUNT n|BZPOPMIN z z wait|BZPOPMAX z wait|BZMPOP wait two z z side COUNT n|" +
+		"XTRIM y trimming|XGROUP SETID y g from creating|XGROUP DESTROY y g|XGROUP DELCONSUMER y g c|XSETID y id stating|DEL y|COPY y y REPLACE|RENAME y y|" +
 		"COPY l l REPLACE|ZINTERSTORE z two z zs combining|ZDIFFSTORE z 2 z zs|DEL k|DEL any|RENAME k any|RENAME h h|COPY z z REPLACE|PEXPIREAT k 1 f|EXPIRE k -1 f"
 	otherForms = "GET k|MGET k k|STRLEN k|TYPE k|EXISTS k k|INCR any|SET any v|SET any v o GET|SET any v o|SETNX any v|GETSET any v|GETDEL k|GETEX k PERSIST|" +
 		"EXPIREAT k t|EXPIREAT k t f|EXPIREAT k t f f|PERSIST k|EXPIRETIME k|PING|TOUCH k k|SET any v IFEQ v|SET any v IFEQ v GET|DELIFEQ any v|" +
@@ -85,22 +95,38 @@ func newCollectionDraw(seed uint64) *collectionDraw {
 	for word, choices := range map[string]string{
 		"h": mostly("@h1|@h2"), "s": mostly("@s1|@s2"), "z": mostly("@z1|@z2"), "zs": mostly("@z1|@z2|@s1"), "l": mostly("@l1|@l2"), "lex": own("@lex"), "any": own("@any"), "bits": own("@bits"),
 		"k": own("@h1|@h2|@s1|@s2|@z1|@z2|@l1|@l2|@lex|@any|@bits"), "m": strings.Join(members, "|"),
-		"v":         `0|1|-7|x|""|007|1.5|9223372036854775807`,
-		"n":         "0|0|1|2|3|5|8|12|-1|-1|-2|-4|-9|99|-99",
-		"score":     `0|1|2|-3|0.1|2.5|-.5|1e3|1e-5|1.25e-9|1e17|3e22|123456789.123456789|1700000000123|inf|-inf|+Infinity|nan|x|""|1e999999|1_0`,
-		"end":       "-inf|-inf|+inf|+inf|(-inf|(inf|0|(0|1|(1|2|(2|5|(8|-4|(-1|1e999|x|(",
-		"name":      "-|-|+|+|[a|(a|[c|(cx|[f|(j|[|(|[1|x",
-		"all":       "999|999|999|0|x",
-		"two":       "2|2|2|2|2|2|2|1|9|0|x",
-		"side":      "MIN|max|MIN|max|BAD",
-		"hand":      "LEFT|right|LEFT|right|LEFT|right|BAD",
-		"where":     "BEFORE|after|BEFORE|after|BAD",
-		"seeking":   "|RANK 2|RANK -1|RANK -2|RANK 0|COUNT 0|COUNT 2|COUNT -1|MAXLEN 5|MAXLEN 0|MAXLEN x|RANK -9223372036854775808|BAD",
-		"wait":      "0.001|0.001|0.001|0.001|0.001|1e-3|-1|x|inf|1e18",
-		"adding":    "NX|XX|GT|LT|CH|incr",
-		"ranging":   "||WITHSCORES|WITHSCORES|REV|LIMIT 1 3|LIMIT 0 -1|LIMIT 2 0|LIMIT x 1|BAD",
-		"scanning":  "|MATCH *|MATCH [a-e]*|MATCH ?|NOVALUES|COUNT 0|BAD",
-		"combining": "||WITHSCORES|WITHSCORES|WEIGHTS 2 -1|WEIGHTS 0.5 3|WEIGHTS 1 x|AGGREGATE MIN|AGGREGATE max|AGGREGATE BAD",
+		"v":            `0|1|-7|x|""|007|1.5|9223372036854775807`,
+		"n":            "0|0|1|2|3|5|8|12|-1|-1|-2|-4|-9|99|-99",
+		"score":        `0|1|2|-3|0.1|2.5|-.5|1e3|1e-5|1.25e-9|1e17|3e22|123456789.123456789|1700000000123|inf|-inf|+Infinity|nan|x|""|1e999999|1_0`,
+		"end":          "-inf|-inf|+inf|+inf|(-inf|(inf|0|(0|1|(1|2|(2|5|(8|-4|(-1|1e999|x|(",
+		"name":         "-|-|+|+|[a|(a|[c|(cx|[f|(j|[|(|[1|x",
+		"all":          "999|999|999|0|x",
+		"two":          "2|2|2|2|2|2|2|1|9|0|x",
+		"side":         "MIN|max|MIN|max|BAD",
+		"y":            own(strings.Repeat("@y1|@y2|", 12) + "@any"),
+		"g":            "g1|g1|g1|g2",
+		"c":            `c1|c2|""`,
+		"grow":         "1-*",
+		"id":           "1-0|1-1|1-2|1-3|1-4|1-5|1-6|1-7|1-8|1-9|1-12|1-15|1-20|1|0|1-x|-",
+		"bound":        "-|-|+|+|0|1|2|1-3|1-9|(1-2|(1-8|(0-0|(1|x",
+		"from":         "0|0|1-2|1-7|$|+|>|x",
+		"next":         ">|>|>|>|0|0|1-4|$",
+		"counting":     "||COUNT 1|COUNT 3|COUNT 0|COUNT -1|COUNT x|BAD",
+		"trimming":     "MAXLEN 8|MAXLEN = 12|MAXLEN 3|MAXLEN 0|MAXLEN -1|MINID 1-4|MINID = 1-9|MINID x|MAXLEN 5 LIMIT 2|MAXLEN ~ 999 LIMIT 5|MAXLEN 1 MINID 1",
+		"creating":     "||MKSTREAM|ENTRIESREAD 1|ENTRIESREAD -2|BAD",
+		"reading":      "|NOACK|COUNT 1|BLOCK 1|BLOCK -1",
+		"claiming":     "|JUSTID|FORCE|RETRYCOUNT 7|FORCE JUSTID LASTID 1-3|IDLE 5|TIME x|BAD",
+		"autoclaiming": "|JUSTID|COUNT 1|COUNT 2 JUSTID|COUNT 0|BAD",
+		"whose":        "||c1|c2|nobody",
+		"stating":      "||ENTRIESADDED 30|ENTRIESADDED 1|MAXDELETEDID 1-1|BAD",
+		"hand":         "LEFT|right|LEFT|right|LEFT|right|BAD",
+		"where":        "BEFORE|after|BEFORE|after|BAD",
+		"seeking":      "|RANK 2|RANK -1|RANK -2|RANK 0|COUNT 0|COUNT 2|COUNT -1|MAXLEN 5|MAXLEN 0|MAXLEN x|RANK -9223372036854775808|BAD",
+		"wait":         "0.001|0.001|0.001|0.001|0.001|1e-3|-1|x|inf|1e18",
+		"adding":       "NX|XX|GT|LT|CH|incr",
+		"ranging":      "||WITHSCORES|WITHSCORES|REV|LIMIT 1 3|LIMIT 0 -1|LIMIT 2 0|LIMIT x 1|BAD",
+		"scanning":     "|MATCH *|MATCH [a-e]*|MATCH ?|NOVALUES|COUNT 0|BAD",
+		"combining":    "||WITHSCORES|WITHSCORES|WEIGHTS 2 -1|WEIGHTS 0.5 3|WEIGHTS 1 x|AGGREGATE MIN|AGGREGATE max|AGGREGATE BAD",
 		"eval": `EVAL "return redis.pcall(unpack(ARGV))"|EVAL "return {pcall(redis.call,unpack(ARGV))}"|EVAL_RO "return redis.call(unpack(ARGV))"|` +
 			`EVAL "redis.setresp(3) return redis.call(unpack(ARGV))"`,
 		"bit":       "0|1|0|1|2",
@@ -119,11 +145,11 @@ func newCollectionDraw(seed uint64) *collectionDraw {
 		"o":         "NX|XX|KEEPTTL",
 		"t":         "8000000000|9000000000",
 		"f":         "NX|XX|GT|LT",
-		"form":      strings.Repeat(strings.Join([]string{hashForms, fieldForms, bitForms, setForms, sortedForms, listForms, otherForms, ""}, "|"), 3) + drasticForms + further,
+		"form":      strings.Repeat(strings.Join([]string{hashForms, fieldForms, bitForms, setForms, sortedForms, listForms, streamForms, otherForms, ""}, "|"), 3) + drasticForms + further,
 	} {
 		d.choices[word] = strings.Split(choices, "|")
 	}
-	d.keys = d.choices["k"]
+	d.keys = append(strings.Split(own("@y1|@y2"), "|"), d.choices["k"]...)
 	return d
 }
 
@@ -140,9 +166,9 @@ func (d *collectionDraw) batch(n int) (commands []string, unordered []bool) {
 		form, loose := strings.CutPrefix(form, "~")
 		words := strings.Fields(form)
 		for i := range words {
-			words[i] = d.pick(words[i])
+			words[i] = strings.ReplaceAll(d.pick(words[i]), "/", " ") // A slash stands for a space in a script.
 		}
-		if len(words) > 1 && words[0] != "WATCH" && d.IntN(6) == 0 {
+		if len(words) > 1 && words[0] != "WATCH" && words[0] != "EVAL" && d.IntN(6) == 0 {
 			words = slices.Insert(words, 0, d.pick("eval"), "1", d.pick("k"))
 		}
 		commands, unordered = append(commands, strings.Join(words, " ")), append(unordered, loose)

@@ -54,10 +54,16 @@ const collectionScript = `
 	CS.WRITE @l ID @l DO RPOP @l         => ['a' # #]
 	CS.CHANGES TAG @ AFTER 0             => [[...[# 'members' '@l' ['list' :1 'whole' ['-2' 'b'] []] :0]] # #]
 	SCAN 0 MATCH @* TYPE list            => ['0' ['@l']]
-	XADD @x * a b                        => -ERR unknown command 'XADD'; Cascade has no streams...
+	XADD @x 1-1 a b                      => '1-1'
+	XGROUP BAD @x                        => -ERR unknown subcommand 'BAD'...
+	XGROUP CREATE @x g 0                 => +OK
+	CS.WRITE @x DO XGROUP CREATE @x g 0  => -BUSYGROUP...
+	CS.WRITE @x ID @x DO XREADGROUP GROUP g c STREAMS @x > => [[['@x' [['1-1' ['a' 'b']]]]] # #]
+	CS.WRITE @x ID @x DO XREADGROUP GROUP g c STREAMS @x > => [[['@x' [['1-1' ['a' 'b']]]]] # #]
+	SCAN 0 MATCH @* TYPE stream          => ['0' ['@x']]
 	FUNCTION LIST                        => -ERR unknown command 'FUNCTION'; Cascade has no functions...
 	CS.DELTAG @                          => [# #]
-	EXISTS @h @z @s @l                   => :0`
+	EXISTS @h @z @s @l @x                   => :0`
 
 // fieldScript shows that a field's deadline is never taken for its key's.
 const fieldScript = `

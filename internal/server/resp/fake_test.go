@@ -26,6 +26,7 @@ const testShards = 8
 type fakeCluster struct {
 	mu       sync.Mutex
 	rows     map[string]shard.Row
+	elements command.Patch
 	logs     [testShards][]shard.Entry
 	receipts map[shard.RequestID]shard.Receipt
 
@@ -140,14 +141,21 @@ func (f *fakeCluster) commit(req *wire.Request) (all wire.Response) {
 	return all
 }
 
-// fakeLog has no large collections, and no past.
+// fakeLog has no past.
 type fakeLog struct {
-	command.Elements
-	rows map[string]shard.Row
+	elements *command.Patch
+	rows     map[string]shard.Row
 }
 
 func (l fakeLog) Row(key []byte) shard.Row              { return l.rows[string(key)] }
 func (fakeLog) DeletedFrom([]byte, shard.Position) bool { return false }
+
+// Every collection starts by clearing its elements, so nothing lies beneath the patch.
+func (l fakeLog) Element(key, name []byte) ([]byte, bool) { return l.elements.Element(nil, key, name) }
+
+func (l fakeLog) Walk(key []byte, w shard.Walk, visit func(name, value []byte) bool) {
+	l.elements.Walk(nil, key, w, visit)
+}
 
 func (fakeLog) Reach([]byte)                                     {}
 func (fakeLog) ReachAll(shard.Database)                          {}
@@ -172,7 +180,7 @@ func (f *fakeCluster) commitOne(req *wire.Request) wire.Response {
 		}
 		return wire.Response{Position: last.Position, Outcome: shard.AnswerWith(found).Pack()}
 	}
-	effects, outcome := (&command.Scratch{Scripting: fakeScripting}).Evaluate(req.Write.Ops, fakeLog{rows: f.rows}, last.Position+1, walltime.Exactly(clock.Wall()))
+	effects, outcome := (&command.Scratch{Scripting: fakeScripting}).Evaluate(req.Write.Ops, fakeLog{&f.elements, f.rows}, last.Position+1, walltime.Exactly(clock.Wall()))
 	if outcome.Failure != shard.NoFailure && !req.Write.Repeat {
 		return wire.Response{Position: last.Position, Outcome: outcome.Pack()}
 	}
@@ -184,6 +192,8 @@ func (f *fakeCluster) commitOne(req *wire.Request) wire.Response {
 			f.rows[string(effect.Key)] = command.RowAfter(effect, entry.Position)
 		case shard.Delete:
 			delete(f.rows, string(effect.Key))
+		case shard.PutElement, shard.DeleteElement, shard.ClearElements:
+			f.elements.Apply(effect)
 		case shard.DeleteTag:
 			maps.DeleteFunc(f.rows, func(key string, _ shard.Row) bool { return bytes.Equal(shard.Tag([]byte(key)), effect.Key) })
 		}
@@ -214,7 +224,7 @@ func (f *fakeCluster) read(req *wire.Request, out *wire.Response) {
 			if len(query) > 0 {
 				runner := command.Runner{Scripting: fakeScripting}
 				runner.Begin(command.ReadBudget())
-				out.Rows[i].Value, _ = runner.Query(fakeLog{rows: f.rows}, req.Keys[i], query)
+				out.Rows[i].Value, _ = runner.Query(fakeLog{&f.elements, f.rows}, req.Keys[i], query)
 			}
 		}
 	}

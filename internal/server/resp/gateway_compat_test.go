@@ -140,6 +140,7 @@ func TestJobQueuesNoticeNoNodesDeath(t *testing.T) {
 	killEachNode(t, 3, func(addr string, keep keeper) {
 		keep(count(t, *jobsPython, "celery_jobs.py", portOf(addr)))
 		keep(count(t, *jobsPython, "rq_jobs.py", portOf(addr)))
+		keep(count(t, "node", "bull_jobs.js", portOf(addr)))
 		keep(count(t, "go", "-C", "asynq", "run", ".", portOf(addr)))
 	})
 }

@@ -15,11 +15,10 @@ import (
 
 // missing names the commands of the parts of Redis that Cascade lacks, by what to say of them.
 var missing = map[string]string{
-	"streams; CS.CHANGES follows a tag's writes": "xadd xread xreadgroup xrange xrevrange xlen xdel xtrim xack xgroup xpending xclaim xautoclaim xinfo xsetid",
-	"functions; use EVAL":                        "function fcall_ro",
-	"commands across databases":                  "flushall move swapdb",
-	"HyperLogLogs":                               "pfadd pfcount pfmerge",
-	"geographic commands":                        "geoadd geodist geohash geopos georadius georadiusbymember geosearch geosearchstore",
+	"functions; use EVAL":       "function fcall_ro",
+	"commands across databases": "flushall move swapdb",
+	"HyperLogLogs":              "pfadd pfcount pfmerge",
+	"geographic commands":       "geoadd geodist geohash geopos georadius georadiusbymember geosearch geosearchstore",
 	"such command; COMMAND LIST shows what it has": "acl bgrewriteaof bgsave debug dump lastsave latency lcs migrate module " +
 		"monitor object psync randomkey replicaof restore save shutdown slaveof sort sort_ro sync",
 }

@@ -74,17 +74,20 @@ func (s *listener) subscribe(lines []*line) {
 // subscription can be made, and learn of an outage that lasts.
 func (r *Room) listenLater(id shard.ID, lines []*line) {
 	for _, l := range lines {
-		l.listener, l.unknown, l.emptyAt, l.at = nil, true, 0, 1
+		l.listener, l.unknown, l.at = nil, true, 1
+		for _, q := range l.queues {
+			q.emptyAt = 0
+		}
 		l.review()
 	}
 	time.AfterFunc(retryPause, func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.listen(id, slices.DeleteFunc(lines, func(l *line) bool {
-			if l.waiters.Len() == 0 {
+			if len(l.queues) == 0 {
 				delete(r.lines, l.key)
 			}
-			return l.waiters.Len() == 0
+			return len(l.queues) == 0
 		}))
 	})
 }
@@ -92,7 +95,7 @@ func (r *Room) listenLater(id shard.ID, lines []*line) {
 // linger ends a line that has had no waiter for a while.
 func (r *Room) linger(l *line) {
 	l.used = true
-	if l.expiry != nil || l.waiters.Len() > 0 {
+	if l.expiry != nil || len(l.queues) > 0 {
 		return
 	}
 	l.used = false
@@ -101,7 +104,7 @@ func (r *Room) linger(l *line) {
 		defer r.mu.Unlock()
 		l.expiry = nil
 		switch {
-		case l.listener == nil || l.waiters.Len() > 0: // The end of its subscription, or of that wait, comes here again.
+		case l.listener == nil || len(l.queues) > 0: // The end of its subscription, or of that wait, comes here again.
 		case l.used:
 			r.linger(l)
 		default:

@@ -19,7 +19,7 @@ import (
 )
 
 // keyOverhead is about what a waiter's key takes beside its bytes, with a line of its own.
-const keyOverhead = 384
+const keyOverhead = 768
 
 var errFull = wire.Refuse(wire.Overloaded, "this server has no memory for more blocked clients")
 
@@ -50,36 +50,66 @@ func (r *Room) Waiters() int {
 	return r.waiters
 }
 
-// line is the waiters of one key, and what is known of that key.
+// line is what is known of one key that has waiters.
 type line struct {
-	key     string
-	waiters list.List // Oldest first. One that has been called keeps its place.
-	called  int       // The members that those may take whom this line has called, and who have not yet reported.
+	key    string
+	queues map[demand]*queue
 
 	news    command.KeyNews
 	unknown bool           // The key may hold anything, and news says nothing.
 	at      shard.Position // Of that knowledge.
-	emptyAt shard.Position
 
 	listening
 }
 
-// review calls the oldest waiters that the key has members for. They try side by side, so none is called who could take an older one's share.
+// demand tells apart the waiters of a key that take nothing from each other.
+type demand struct {
+	of     shard.Type
+	group  string
+	reader *Waiter // Set for one that takes nothing from anyone.
+}
+
+// queue is the waiters of a key that have one demand.
+type queue struct {
+	*line
+	demand
+	waiters list.List // Oldest first. One that has been called keeps its place.
+	called  int       // The members that those may take whom this queue has called, and who have not yet reported.
+	emptyAt shard.Position
+}
+
 func (l *line) review() {
-	members := l.news.Size
-	if l.unknown {
-		members = 1 // The news of the first pop brings the true number.
+	for _, q := range l.queues {
+		q.review()
 	}
-	for e := l.waiters.Front(); e != nil && l.at > l.emptyAt && l.called < members; e = e.Next() {
+}
+
+// supply returns how many members the queue's waiters may find.
+func (q *queue) supply() int {
+	switch {
+	case q.at <= q.emptyAt:
+		return 0
+	case q.unknown, q.of == shard.TypeStream: // A stream's length says nothing of what a group has read. Each waiter that is served calls the next.
+		return 1
+	case q.news.Type == q.of:
+		return q.news.Size
+	}
+	return 0
+}
+
+// review calls the oldest waiters that the key has members for. They try side by side, so none is called who could take an older one's share.
+func (q *queue) review() {
+	members := q.supply()
+	for e := q.waiters.Front(); e != nil && q.called < members; e = e.Next() {
 		w, _ := e.Value.(*Waiter)
-		if w.caller != nil || !l.unknown && l.news.Type != w.wants {
+		if w.caller != nil {
 			continue
 		}
-		if l.called > 0 && l.called+w.count > members {
+		if q.called > 0 && q.called+w.count > members {
 			return
 		}
-		w.caller = l
-		l.called += w.count
+		w.caller = q
+		q.called += w.count
 		w.wake()
 	}
 }
@@ -87,19 +117,22 @@ func (l *line) review() {
 // Waiter is one blocked command.
 type Waiter struct {
 	room   *Room
-	wants  shard.Type
 	count  int
 	wake   func()
 	bytes  int
-	lines  []*line
+	queues []*queue
 	places []*list.Element // In each of those.
-	caller *line           // Nil unless it is to try.
+	caller *queue          // Nil unless it is to try.
 }
 
-// Enter adds a command of some size, whose keys are in one shard and were all empty at a position. The room runs wake
+// Enter adds a command of some size, whose keys are in one shard and had nothing for it at a position. The room runs wake
 // with each call, which may come at once. That must not block, and never runs once Leave has returned.
 func (r *Room) Enter(id shard.ID, wait command.Wait, bytes int, emptyAt shard.Position, wake func()) (*Waiter, *wire.Refusal) {
-	w := &Waiter{room: r, wants: wait.Type, count: wait.Count, wake: wake, bytes: 2*bytes + len(wait.Keys)*keyOverhead}
+	w := &Waiter{room: r, count: wait.Count, wake: wake, bytes: 2*bytes + len(wait.Keys)*keyOverhead}
+	d := demand{of: wait.Type, group: string(wait.Group)}
+	if !wait.Shared {
+		d.reader = w
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if w.bytes > r.freeBytes {
@@ -111,24 +144,30 @@ func (r *Room) Enter(id shard.ID, wait command.Wait, bytes int, emptyAt shard.Po
 	for _, key := range wait.Keys {
 		l := r.lines[string(key)]
 		if l == nil {
-			l = &line{key: string(key)}
+			l = &line{key: string(key), queues: map[demand]*queue{}}
 			r.lines[l.key], added = l, append(added, l)
 		}
-		w.lines, w.places = append(w.lines, l), append(w.places, l.waiters.PushBack(w))
+		if l.queues[d] == nil {
+			l.queues[d] = &queue{line: l, demand: d}
+		}
+		w.queues, w.places = append(w.queues, l.queues[d]), append(w.places, l.queues[d].waiters.PushBack(w))
 	}
 	r.listen(id, added)
 	w.foundEmpty(emptyAt)
 	return w, nil
 }
 
-// Called reports that the waiter is to try its command. FoundEmpty or Leave must then follow.
-func (w *Waiter) Called() bool {
+// CalledAt returns the position of the change for which the waiter is to try its command, or zero. FoundEmpty or Leave must then follow.
+func (w *Waiter) CalledAt() shard.Position {
 	w.room.mu.Lock()
 	defer w.room.mu.Unlock()
-	return w.caller != nil
+	if w.caller == nil {
+		return 0
+	}
+	return w.caller.at
 }
 
-// FoundEmpty reports a try that found all keys empty at a position. The waiter waits on.
+// FoundEmpty reports a try that found nothing at a position. The waiter waits on.
 func (w *Waiter) FoundEmpty(at shard.Position) {
 	w.room.mu.Lock()
 	defer w.room.mu.Unlock()
@@ -136,8 +175,8 @@ func (w *Waiter) FoundEmpty(at shard.Position) {
 }
 
 func (w *Waiter) foundEmpty(at shard.Position) {
-	for _, l := range w.lines {
-		l.emptyAt = max(l.emptyAt, at)
+	for _, q := range w.queues {
+		q.emptyAt = max(q.emptyAt, at)
 	}
 	w.endCall()
 }
@@ -147,8 +186,8 @@ func (w *Waiter) endCall() {
 		w.caller.called -= w.count
 		w.caller = nil
 	}
-	for _, l := range w.lines {
-		l.review()
+	for _, q := range w.queues {
+		q.review()
 	}
 }
 
@@ -158,12 +197,15 @@ func (w *Waiter) Leave(poppedAt shard.Position) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	// The news of that pop is still to come, so an estimate will do. With several keys, the pop may have been of another.
-	if l := w.lines[0]; len(w.lines) == 1 && l.listener != nil && poppedAt > l.at {
-		l.news.Size, l.unknown = max(l.news.Size-w.count, 0), false
+	if q := w.queues[0]; len(w.queues) == 1 && q.listener != nil && poppedAt > q.at {
+		q.news.Size, q.unknown = max(q.news.Size-w.count, 0), false
 	}
-	for i, l := range w.lines {
-		l.waiters.Remove(w.places[i])
-		r.linger(l)
+	for i, q := range w.queues {
+		q.waiters.Remove(w.places[i])
+		if q.waiters.Len() == 0 {
+			delete(q.queues, q.demand)
+		}
+		r.linger(q.line)
 	}
 	w.endCall()
 	r.waiters--

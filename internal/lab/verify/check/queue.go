@@ -27,6 +27,11 @@ func (q *queued) seen() bool { return q.popped || q.rank > 0 }
 func (r *run) checkQueue(q *history.Queue) {
 	r.count(Queues, len(q.Calls))
 	fail := func(format string, args ...any) { r.fail(Queues, nil, "%s: "+format, append([]any{q.Key}, args...)...) }
+	if q.Stream && q.Swept {
+		checkPending(q, fail)
+	}
+	q = new(*q)
+	q.Calls = slices.DeleteFunc(slices.Clone(q.Calls), func(c history.QueueCall) bool { return c.Ack && c.Result != history.Malformed })
 	values, hidden := traceQueue(q, fail)
 	for _, value := range slices.Sorted(maps.Keys(values)) {
 		switch v := values[value]; {
@@ -44,6 +49,25 @@ func (r *run) checkQueue(q *history.Queue) {
 		r.late(Enough, nil, "the queue %s could not be read back", q.Key)
 	}
 	checkQueueOrder(q, slices.DeleteFunc(slices.Collect(maps.Values(values)), func(v *queued) bool { return !v.seen() }), fail)
+}
+
+// checkPending requires that exactly those of a stream's values are pending which were delivered, and not acknowledged.
+func checkPending(q *history.Queue, fail func(string, ...any)) {
+	acks, pending := map[history.Value]history.Result{}, map[history.Value]bool{}
+	for _, c := range q.Calls {
+		if c.Ack {
+			acks[c.Value] = c.Result
+		}
+	}
+	for _, value := range q.Pending {
+		pending[value] = true
+	}
+	for i, value := range slices.Concat(q.Done, q.Left) {
+		result, acked := acks[value]
+		if owed := i < len(q.Done) && !acked; pending[value] != owed && result != history.Unknown {
+			fail("%v is pending: %v, and should be: %v", value, pending[value], owed)
+		}
+	}
 }
 
 // traceQueue returns the values that may have been pushed, and how many pops have had no reply.

@@ -44,3 +44,17 @@ func TestPlantedFaultsOfQueuesAreCaught(t *testing.T) {
 		}
 	}
 }
+
+func TestAStreamsPendingValuesMustBeThoseThatWereNotAcknowledged(t *testing.T) {
+	calls := []h.QueueCall{{Ack: true, Value: 1}, {Ack: true, Value: 2, Result: h.Unknown}}
+	for value := range h.Value(4) {
+		calls = append(calls, h.QueueCall{Push: true, Value: value + 1})
+	}
+	for i, pending := range [][]h.Value{{3}, {2, 3}, {}, {1, 3}, {3, 4}} {
+		r := &run{Checker: New(DefaultLimits())}
+		r.checkQueue(&h.Queue{Calls: calls, Moves: true, Stream: true, Swept: true, Done: []h.Value{1, 2, 3}, Left: []h.Value{4}, Pending: pending})
+		if found := r.findings[Queues]; found.Held() != (i < 2) {
+			t.Errorf("with %v pending it found %+v", pending, found)
+		}
+	}
+}

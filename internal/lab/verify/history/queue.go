@@ -4,18 +4,21 @@ import "encoding/json"
 
 // Queue is all that was done to a list which producers push to at one end, and consumers take from at the other.
 type Queue struct {
-	Key   string
-	Moves bool // Consumers move each value to the end of another list.
-	Calls []QueueCall
+	Key    string
+	Moves  bool // Consumers move each value to the end of another list.
+	Stream bool // It is a stream with one group, whose delivered entries stand for that list.
+	Calls  []QueueCall
 
 	Swept      bool    // The final sweep has read the lists.
 	Left, Done []Value // The queue then, and that other list.
+	Pending    []Value // Of a stream.
 }
 
 // QueueCall is one attempt to push or pop a value. A pop that found none has Absent.
 type QueueCall struct {
 	Start, End Time
 	Push       bool `json:",omitempty"`
+	Ack        bool `json:",omitempty"` // It acknowledges a value of a stream.
 	Value      Value
 	Result     Result
 }
@@ -30,8 +33,8 @@ type queuePart struct {
 func (w *Writer) NoteQueue(q Queue) {
 	for last := false; !last; {
 		part := queuePart{Queue: q}
-		part.Calls, part.Left, part.Done = cutPart(&q.Calls), cutPart(&q.Left), cutPart(&q.Done)
-		last = len(q.Calls)+len(q.Left)+len(q.Done) == 0
+		part.Calls, part.Left, part.Done, part.Pending = cutPart(&q.Calls), cutPart(&q.Left), cutPart(&q.Done), cutPart(&q.Pending)
+		last = len(q.Calls)+len(q.Left)+len(q.Done)+len(q.Pending) == 0
 		part.Last = last
 		w.writeJSON(queueRecord, part)
 	}
@@ -51,6 +54,7 @@ func (h *decoder) addToQueue(body []byte) error {
 	}
 	q, before := part.Queue, h.queues[part.Key]
 	q.Calls, q.Left, q.Done = append(before.Calls, q.Calls...), append(before.Left, q.Left...), append(before.Done, q.Done...)
+	q.Pending = append(before.Pending, q.Pending...)
 	if h.queues[q.Key] = q; part.Last {
 		h.Queues = append(h.Queues, q)
 	}

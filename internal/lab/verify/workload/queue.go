@@ -35,7 +35,7 @@ type queue struct {
 func (r *Recorder) layQueues() {
 	shards := r.Covered()
 	first, last := r.looseKey(shards[0]), r.looseKey(shards[len(shards)-1])
-	r.queues = []*queue{{key: first}, {key: last, done: last + "-done"}}
+	r.queues = []*queue{{key: first}, {key: last, done: last + "-done"}, {key: first + "-stream", Queue: history.Queue{Stream: true}}}
 }
 
 func (r *Recorder) launchQueues(ctx context.Context, launch func(func(actor))) {
@@ -48,7 +48,7 @@ func (r *Recorder) launchQueues(ctx context.Context, launch func(func(actor))) {
 				if i < producers {
 					a.keepPushing(ctx, d, q)
 				} else {
-					a.keepPopping(ctx, d, q)
+					a.keepPopping(ctx, d, q, fmt.Sprint("c", i))
 				}
 			})
 		}
@@ -58,16 +58,22 @@ func (r *Recorder) launchQueues(ctx context.Context, launch func(func(actor))) {
 func (a actor) keepPushing(ctx context.Context, d *respDriver, q *queue) {
 	for Sleep(a.running, time.Duration(a.ExpFloat64()*float64(pushPause))) {
 		call := history.QueueCall{Push: true, Value: a.newValue()}
-		a.callQueue(ctx, d, q, call, "RPUSH", q.key, fmt.Sprintf("%0*d", valuePadding, call.Value))
+		if value := fmt.Sprintf("%0*d", valuePadding, call.Value); q.Stream {
+			a.callQueue(ctx, d, q, call, "XADD", q.key, "*", "value", value)
+		} else {
+			a.callQueue(ctx, d, q, call, "RPUSH", q.key, value)
+		}
 	}
 }
 
-func (a actor) keepPopping(ctx context.Context, d *respDriver, q *queue) {
+func (a actor) keepPopping(ctx context.Context, d *respDriver, q *queue, name string) {
 	for a.running.Err() == nil {
 		timeout := [...]string{"0.01", "0.2", "1"}[a.IntN(3)]
 		switch {
 		case a.percent(3):
 			Sleep(a.running, consumerRest)
+		case q.Stream:
+			a.readGroup(ctx, d, q, name)
 		case q.done != "":
 			a.callQueue(ctx, d, q, history.QueueCall{}, "BLMOVE", q.key, q.done, "LEFT", "RIGHT", timeout)
 		case a.percent(20):
@@ -79,19 +85,26 @@ func (a actor) keepPopping(ctx context.Context, d *respDriver, q *queue) {
 }
 
 // callQueue makes one attempt. A refused one has had no effect, and so needs no record unless it is a push.
-func (a actor) callQueue(ctx context.Context, d *respDriver, q *queue, call history.QueueCall, command ...string) {
+func (a actor) callQueue(ctx context.Context, d *respDriver, q *queue, call history.QueueCall, command ...string) reply {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	call.Start = a.Now()
 	r, err := d.do(ctx, command...)
 	call.End, call.Result = a.Now(), resultOf(&history.Op{Kind: history.Put}, err)
-	if lacksFeature(r) {
+	_, entry := onlyEntry(r)
+	switch {
+	case lacksFeature(r) || lacksGroup(r):
 		call.Result = history.Refused
-	}
-	if r.is("$$") {
-		r = r.list[1]
-	}
-	if !call.Push && r.kind == '$' {
+	case call.Push || err != nil || r.kind == 0:
+	case call.Ack:
+		if r.number != 1 {
+			call.Result = history.Malformed
+		}
+	case r.is("$$"):
+		call.Value = queuedValue(r.list[1].text)
+	case q.Stream:
+		call.Value = queuedValue(entry.text)
+	default:
 		call.Value = queuedValue(r.text)
 	}
 	if call.Push || call.Result != history.Refused {
@@ -103,6 +116,7 @@ func (a actor) callQueue(ctx context.Context, d *respDriver, q *queue, call hist
 		d.disconnect()
 		Sleep(a.running, 5*retryPause)
 	}
+	return r
 }
 
 func queuedValue(text []byte) history.Value {
@@ -115,7 +129,7 @@ func queuedValue(text []byte) history.Value {
 
 // readQueue records a queue with what is left of it.
 func (s sweep) readQueue(ctx context.Context, q *queue) {
-	q.Key, q.Moves = q.key, q.done != ""
+	q.Key, q.Moves = q.key, q.done != "" || q.Stream
 	q.Swept = s.persist(ctx, func() bool {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
@@ -124,7 +138,9 @@ func (s sweep) readQueue(ctx context.Context, q *queue) {
 			return false
 		}
 		var leftErr, doneErr error
-		if q.Left, leftErr = s.readList(ctx, q.key); q.Moves {
+		if q.Stream {
+			leftErr = s.readStream(ctx, q)
+		} else if q.Left, leftErr = s.readList(ctx, q.key); q.Moves {
 			q.Done, doneErr = s.readList(ctx, q.done)
 		}
 		after, err := s.session.Type(ctx, q.key, cascade.MaxAge(0)) // A call without a reply may have landed meanwhile.

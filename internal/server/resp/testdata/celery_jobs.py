@@ -16,7 +16,6 @@ PORT = os.environ.setdefault("JOBS_PORT", sys.argv[1])
 db = redis.Redis(port=int(PORT))
 app = celery.Celery("celery_jobs", broker=f"redis://127.0.0.1:{PORT}/3", backend=f"redis://127.0.0.1:{PORT}/0")
 app.conf.result_backend_transport_options = {"global_keyprefix": "{celery}"}
-app.conf.worker_enable_remote_control = False
 
 
 @app.task(name="count", acks_late=True)
@@ -31,13 +30,14 @@ def total(numbers):
 
 
 def main():
-    command = [sys.executable, "-m", "celery", "-q", "-A", "celery_jobs", "worker", "-c", "2", "--without-gossip", "--without-mingle"]
+    command = [sys.executable, "-m", "celery", "-q", "-A", "celery_jobs", "worker", "-c", "2"]
     with subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=sys.stderr) as worker:
         try:
             for rounds in itertools.count(1):
                 chord = celery.chord(count.s(rounds + i) for i in range(JOBS))(total.s())
                 assert chord.get(timeout=100) == sum(2 * (rounds + i) for i in range(JOBS))
                 assert int(db.get("celery-done")) == rounds * JOBS
+                assert rounds % 10 != 1 or app.control.ping(timeout=100, limit=1)
                 print(rounds, flush=True)
                 if select.select([sys.stdin], [], [], 0)[0]:
                     break

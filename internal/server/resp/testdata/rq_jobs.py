@@ -12,6 +12,7 @@ JOBS = 2
 
 def echo(number):
     rq.get_current_job().connection.rpush("rq-done", number)
+    return number
 
 
 def main():
@@ -23,9 +24,9 @@ def main():
         try:
             for rounds in itertools.count(1):
                 numbers = range(rounds * JOBS, (rounds + 1) * JOBS)
-                for number in numbers:
-                    queue.enqueue("rq_jobs.echo", number, result_ttl=0)
-                for number in numbers:
+                jobs = [queue.enqueue("rq_jobs.echo", number) for number in numbers]
+                for number, job in zip(numbers, jobs):
+                    assert job.latest_result(timeout=100).return_value == number
                     assert db.blpop("rq-done", 100) == (b"rq-done", b"%d" % number)
                 print(rounds, flush=True)
                 if select.select([sys.stdin], [], [], 0)[0]:

@@ -1,8 +1,9 @@
-// Joins two socket.io servers by the classic adapter, and two by the sharded one, until its input ends. It prints a line after each round.
+// Joins two socket.io servers by the classic adapter, two by the sharded one and two by that of streams, until its input ends. It prints a line after each round.
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { createAdapter, createShardedAdapter } from "@socket.io/redis-adapter";
+import { createAdapter as createStreamsAdapter } from "@socket.io/redis-streams-adapter";
 import { createClient } from "redis";
 import { Server } from "socket.io";
 import { io } from "socket.io-client";
@@ -25,7 +26,7 @@ async function serve(adapter, port) {
 }
 
 const pairs = [];
-for (const adapter of [createAdapter, createShardedAdapter]) {
+for (const adapter of [createAdapter, createShardedAdapter, (client) => createStreamsAdapter(client)]) {
   pairs.push([await serve(adapter, ports[0]), await serve(adapter, ports.at(-1))]);
 }
 
