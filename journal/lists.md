@@ -34,6 +34,8 @@ A pop of a value that has been flushed reads its block from the page cache, unde
 Keeping the block would save most of that, but a node can already make about 200,000 such pops a second, and a gateway passes on far fewer. It was left.
 With 128 clients and all servers on one core, `RPOP` made 14,200 a second on a list of a million, 15,100 on one of 60,000, and `SET` 15,700.
 
+A queue with 256 clients kept its rate for ten minutes, with all servers on one core of a busy machine: 6,900, 5,700, 7,600, 7,900 and 7,000 jobs a second in five stretches of two minutes.
+
 ## Speed
 
 [The manual](../docs/lists.md#beside-valkey) has the figures. A queue makes 1.6 to 1.8 times Valkey's rate in the same run, and a capped list 1.0 to 1.4 times, where the aim was 2. `LRANGE` costs 1.2 to 2.1 times Valkey's time.

@@ -111,19 +111,21 @@ func check(conn *respConn, reads ...expectation) error {
 	}
 	wrong := conn.flush()
 	for _, e := range reads {
-		for left, rest := int64(1), e.reply; left > 0; left-- {
+		rest := e.reply
+		for left := int64(1); left > 0; left-- {
 			switch reply, err := conn.replies.Next(); {
 			case err != nil:
 				return err
 			case reply.Kind == respclient.Array:
-				if left += reply.Number; int(reply.Number) != len(rest) {
-					wrong = fmt.Errorf("%v has %d values", e.command, reply.Number)
-				}
+				left += reply.Number
 			case len(rest) == 0 || string(reply.Text) != rest[0]:
 				wrong = fmt.Errorf("%v has %q, and should be %v", e.command, reply.Text, e.reply)
 			default:
 				rest = rest[1:]
 			}
+		}
+		if len(rest) > 0 && wrong == nil {
+			wrong = fmt.Errorf("%v lacks %v", e.command, rest)
 		}
 	}
 	return wrong
@@ -140,8 +142,8 @@ type collectionRig struct {
 }
 
 var (
-	collectionReads  = []string{"hgetall", "newest-of-100", "newest-of-largest", "lrange-of-100", "lrange-of-largest"}
-	collectionWrites = []string{"hincrby-hot", "hincrby-many", "zadd-hot", "zadd-many", "zadd-largest", "lpush-hot", "lpush-many", "lpush-largest"}
+	collectionReads  = []string{"hgetall", "newest-of-100", "newest-of-largest", "lrange-of-100", "lrange-of-largest", "xrevrange-of-100", "xrevrange-of-largest"}
+	collectionWrites = []string{"hincrby-hot", "hincrby-many", "zadd-hot", "zadd-many", "zadd-largest", "lpush-hot", "lpush-many", "lpush-largest", "xadd-hot", "xadd-largest"}
 )
 
 func collectionHeadlines() (all []headline) {
@@ -177,6 +179,8 @@ func (r *collectionRig) measure(ctx context.Context) error {
 		"hincrby-hot":       r.writer(ctx, hot, (*user).count), "hincrby-many": r.writer(ctx, r.users, (*user).count),
 		"zadd-hot": r.writer(ctx, hot, (*user).send), "zadd-many": r.writer(ctx, r.users, (*user).send), "zadd-largest": r.writer(ctx, largest, (*user).send),
 		"lrange-of-100": r.reader(r.users, (*user).expectRecent), "lrange-of-largest": r.reader(largest, (*user).expectRecent),
+		"xrevrange-of-100": r.reader(r.users, (*user).expectEvents), "xrevrange-of-largest": r.reader(largest, (*user).expectEvents),
+		"xadd-hot": r.writer(ctx, hot, (*user).record), "xadd-largest": r.writer(ctx, largest, (*user).record),
 		"lpush-hot": r.writer(ctx, hot, (*user).push), "lpush-many": r.writer(ctx, r.users, (*user).push), "lpush-largest": r.writer(ctx, largest, (*user).push),
 	}
 	if err := r.fill(ctx); err != nil {
@@ -210,6 +214,7 @@ func (r *collectionRig) fill(ctx context.Context) error {
 			})
 		}
 		filling.Go(func() error { return r.fillList(ctx, u) })
+		filling.Go(func() error { return r.fillStream(ctx, u) })
 	}
 	if err := filling.Wait(); err != nil {
 		return err

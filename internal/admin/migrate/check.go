@@ -37,7 +37,10 @@ func (d *digest) add(name, value []byte, score float64) {
 		name = strconv.AppendInt(nil, int64(d.members), 10)
 	}
 	if d.holds == shard.TypeStream {
-		value = command.Member{Name: name, Value: value}.Replicated()
+		var replicated bool
+		if value, replicated = (command.Member{Name: name, Value: value}).Replicated(); !replicated {
+			return
+		}
 	}
 	d.members++
 	d.sum += xxh3.HashSeed(value, xxh3.HashSeed(name, math.Float64bits(score)))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -109,6 +110,7 @@ func (s *scribe) writeEveryKind(round int) {
 	s.writeCollections(round)
 	if *release == "" { // No release has them yet.
 		s.writeLists(round)
+		s.writeStream(round)
 	}
 	s.writeLifetimes(round)
 	tag, err := s.client.Tag(s.t.Context(), homeRegion, homedUser)
@@ -187,6 +189,26 @@ func (s *scribe) writeLists(round int) {
 		r.Key, r.Type, r.Version = []byte(key), cascade.TypeList, w.Position
 		s.rows[key] = r
 	}
+}
+
+// writeStream leaves entries, a group, consumers and pending entries. Their times are the cluster's, so it notes what it reads back.
+func (s *scribe) writeStream(round int) {
+	var ops []cascade.Op
+	for _, line := range []string{
+		"XGROUP CREATE stream g# 0 MKSTREAM", "XADD stream #-1 a 1", "XADD stream #-2 b 2 c 3", "XADD stream #-3 d 4", "XADD stream #-4 e 5",
+		"XREADGROUP GROUP g1 c# COUNT 3 STREAMS stream >", "XACK stream g1 1-2", "XDEL stream #-3",
+	} {
+		ops = append(ops, cascade.CommandOp(strings.Fields(strings.ReplaceAll(line, "#", strconv.Itoa(round)))))
+	}
+	w, err := s.client.Batch(s.t.Context(), ops...)
+	must(s.t, err)
+	r := row{Key: []byte("stream"), Type: cascade.TypeStream, Version: w.Position}
+	for member, err := range s.client.Members(s.t.Context(), "stream") {
+		must(s.t, err)
+		r.Members = append(r.Members, member)
+	}
+	slices.SortFunc(r.Members, func(a, b cascade.Member) int { return strings.Compare(a.Name, b.Name) })
+	s.rows["stream"] = r
 }
 
 func (s *scribe) writeLifetimes(round int) {

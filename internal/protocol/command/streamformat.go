@@ -251,13 +251,16 @@ func (m Member) CountsIn(t shard.Type) bool {
 }
 
 // Replicated returns the part of the value of a stream's member that Redis keeps the same on its replicas.
-func (m Member) Replicated() []byte {
+// It reports false for a consumer, which they may lack.
+func (m Member) Replicated() (part []byte, ok bool) {
 	name, r := record(m.Name), record(m.Value)
 	switch string(name.word()) {
-	case "group", "consumer":
-		return r.word()
+	case "consumer":
+		return nil, false
+	case "group":
+		return r.word(), true
 	case "pending":
-		return parseDelivery(r).Consumer
+		return parseDelivery(r).Consumer, true
 	}
-	return m.Value
+	return m.Value, true
 }
