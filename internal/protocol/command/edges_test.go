@@ -232,11 +232,12 @@ func collectionsAtTheEdges() *counted {
 			members := make([]Member, size)
 			for i := range members {
 				members[i] = Member{Name: fmt.Append(nil, i), Value: []byte("1"), Score: float64(i) / 3}
-				if kind == shard.TypeStream {
+				switch {
+				case kind == shard.TypeStream:
 					members[i] = streamMemberAtTheEdges(i, key == "wide")
-				} else if key == "wide" && kind == shard.TypeList { // It has gaps too.
+				case key == "wide" && kind == shard.TypeList: // It has gaps too.
 					members[i] = ListMember(int64(2*i), []byte(padded(fmt.Sprint(i))))
-				} else if key == "wide" {
+				case key == "wide":
 					members[i].Name = []byte(padded(fmt.Sprint(i)))
 				}
 			}
