@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -41,8 +42,7 @@ func (c Call) MayWait() bool {
 // Wait takes a call that MayWait, and that the engine has accepted.
 func (c Call) Wait() Wait {
 	if c.Command.Keys == StreamKeys {
-		o, _, _ := c.streamRead()
-		return Wait{Keys: c.Keys, Type: shard.TypeStream, Shared: o.grouped, Group: o.group, Count: 1, Timeout: o.timeout}
+		return c.waitForStreams()
 	}
 	w := Wait{Keys: c.Keys, Type: shard.TypeList, Shared: true, Count: 1}
 	w.Timeout, _ = c.timeout()
@@ -55,6 +55,17 @@ func (c Call) Wait() Wait {
 	}
 	if strings.HasPrefix(c.Name, "bz") {
 		w.Type = shard.TypeSortedSet
+	}
+	return w
+}
+
+func (c Call) waitForStreams() Wait {
+	o, _, _ := c.streamRead()
+	w := Wait{Keys: slices.Clip(c.Keys), Type: shard.TypeStream, Shared: o.grouped, Group: o.group, Count: 1, Timeout: o.timeout}
+	for _, key := range c.Keys {
+		if tag := shard.Tag(key); o.grouped && tag != nil { // A consumer must learn that FLUSHDB has taken its group.
+			w.Keys = append(w.Keys, bareKey(tag))
+		}
 	}
 	return w
 }

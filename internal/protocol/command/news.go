@@ -32,6 +32,14 @@ func NewsIn(payload []byte) KeyNews {
 	return KeyNews{shard.Type(payload[0]), size}
 }
 
+// bareKey returns the key that is only a tag. A deletion of the tag is told as one of that key, since a listener's keys are known only by their hashes.
+func bareKey(tag []byte) []byte {
+	if database := shard.DatabaseOfTag(tag); database != 0 {
+		return database.Prefix()
+	}
+	return slices.Concat([]byte("{"), tag, []byte("}"))
+}
+
 // NewsOfKeys returns a message for the last change that some entries make to each wanted key, with the key as its
 // channel. The messages are in entries that keep their positions, and not their hashes.
 func NewsOfKeys(entries []shard.Entry, wanted func(shard.ChannelHash) bool) (kept []shard.Entry) {
@@ -40,6 +48,9 @@ func NewsOfKeys(entries []shard.Entry, wanted func(shard.ChannelHash) bool) (kep
 	for _, e := range slices.Backward(entries) {
 		changes, messages = changes[:0], messages[:0]
 		for effect := range e.Effects() {
+			if effect.Kind == shard.DeleteTag {
+				effect = shard.Effect{Kind: shard.Delete, Key: bareKey(effect.Key)}
+			}
 			if effect.Kind.OfRow() && wanted(shard.Message{Channel: effect.Key}.Hash()) {
 				changes = append(changes, effect)
 			}

@@ -158,6 +158,9 @@ func (o *streamRead) checkID(word []byte) (bad *wire.Refusal) {
 
 // read writes one stream's entries, given the bytes that the reply has already. It reports whether the stream belongs in the reply.
 func (o *streamRead) read(s *stream, word []byte, used int) bool {
+	if used >= partBytes {
+		return false
+	}
 	var given []StreamID
 	gave := func(id StreamID, bytes int) bool {
 		if used >= partBytes {

@@ -122,4 +122,7 @@ func TestAConsumerGetsALongBacklogInParts(t *testing.T) {
 	if effects := slices.Collect(s.last.Effects()); entries != 6 || len(effects) > 0 {
 		t.Errorf("it got %d entries, and its last read, which found none, had %d effects", entries, len(effects))
 	}
+	if got := s.do("xreadgroup group g c streams x x 0 0"); len(got) != 4 {
+		t.Errorf("its history has %d words", len(got))
+	}
 }

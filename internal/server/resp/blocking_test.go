@@ -275,3 +275,17 @@ func TestReadersOfAStreamAllHearOfAnEntryAndEachGroupGivesItToOne(t *testing.T) 
 		}
 	})
 }
+
+func TestOnlyAConsumerHearsThatItsStreamIsGone(t *testing.T) {
+	for _, removal := range []string{"FLUSHDB", "SET x string"} {
+		blockingTest(t, func(_ *newsCluster, _ *Server, c *client, block func(string) *client) {
+			c.play("SELECT 3 => +OK\nXGROUP CREATE x g $ MKSTREAM => +OK")
+			consumer, reader := block("SELECT 3\r\nXREADGROUP GROUP g c BLOCK 0 STREAMS x >"), block("SELECT 3\r\nXREAD BLOCK 5000 STREAMS x $")
+			c.play(removal + " => +OK")
+			consumer.gets("+OK")
+			consumer.gets("-...")
+			reader.gets("+OK")
+			reader.gets("*-1")
+		})
+	}
+}

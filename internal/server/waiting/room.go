@@ -89,6 +89,8 @@ func (q *queue) supply() int {
 	switch {
 	case q.at <= q.emptyAt:
 		return 0
+	case q.reader != nil && !q.unknown && q.news.Type != q.of:
+		return 0
 	case q.unknown, q.of == shard.TypeStream: // A stream's length says nothing of what a group has read. Each waiter that is served calls the next.
 		return 1
 	case q.news.Type == q.of:

@@ -26,7 +26,7 @@ async function serve(adapter, port) {
 }
 
 const pairs = [];
-for (const adapter of [createAdapter, createShardedAdapter, (client) => createStreamsAdapter(client)]) {
+for (const adapter of [createAdapter, createShardedAdapter, (client) => createStreamsAdapter(client, { channelPrefix: "streams" })]) {
   pairs.push([await serve(adapter, ports[0]), await serve(adapter, ports.at(-1))]);
 }
 
