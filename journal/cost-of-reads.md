@@ -109,3 +109,13 @@ These are three alternating runs on 32 cores, as multiples of Valkey's time. The
 
 **Only a gateway's `HGETALL` meets its aim.** A gateway's `MGET`, page and thin `GET` gained beyond the runs' spread. **The first row is worse in all three runs.**
 It is the first reading after its cluster has been filled. Five runs with both builds in one rig, on the busy machine, gave 0.87 µs (0.71 to 0.96) for the new one, and 0.88 (0.87 to 0.99) for the old. So a node's `GET` gained nothing that can be shown.
+
+Values of 16 KiB were timed only on the busy machine, in three runs with both builds in one rig. These are µs.
+
+| | At `d6edce03` | After | Valkey |
+|---|---|---|---|
+| 8 Go clients | 9.8, 11.7, 9.8 | 10.6, 8.3, 10.2 | 5.6, 5.5, 7.0 |
+| 8 Redis connections | 32, 20, 17 | 24, 25, 24 | 6.8, 5.8, 4.9 |
+| 64 Redis connections | 14.9, 18.2, 12.2 | 12.8, 14.2, 15.9 | 5.0, 6.6, 6.2 |
+
+So Go clients and 64 connections are level with that build. Eight Redis connections are dearer in two runs of three, and that loss cannot be called repaired.

@@ -141,3 +141,5 @@ With turns of 2,048 keys, 1,000 pipelines of linearizable `GET`s took a node of 
 | Half as many keys from each connection | 320 | 2.4 |
 | Half as much room for the collector past the limit | 269 | 2.2 |
 | Turns of 512 keys, which was chosen | 287 | 2.6 |
+
+The cause [turned out to be another](cost-of-reads.md#what-helped), and only a crowd now has the smaller turns.
