@@ -36,3 +36,4 @@ A marked write still waits in the primary's own queue, which credits keep at abo
 A shared counter for each command would be a cache line that every core writes for every read. A connection has eight counters of its own instead, each one word with the command's number and its count. A scrape takes the counts out with one atomic operation each, so the totals are exact and never fall.
 No single command is timed, since commands of a pipeline run together.
 `BenchmarkBatchOf32Gets` took 7.6 to 9.7 µs before the confinement and the counts, and 6.5 to 10.0 µs with both, in six alternating runs on a busy machine.
+On a machine of 32 cores, three alternating pairs took 9.7 and 9.1, 9.2 and 8.9, and on a busy host 18.2 and 17.2 µs. That benchmark has no token, and the count of a Go client's requests, one shared addition for each frame, was not measured by itself.
