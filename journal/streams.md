@@ -29,9 +29,24 @@ That costs one try that finds nothing for each entry, while further consumers of
 
 Redis notes the time of every `XREADGROUP`. Here that would log an entry for each idle poll, and that entry would call the other waiters. So the time is noted only if something was delivered, or if it is 10 s old.
 
+A node knows the keys of a listener only by their hashes, so it cannot tell which of them a `FLUSHDB` has deleted. A consumer therefore also listens to the key that is only its tag, under which such a deletion is told.
+
 `XREAD` with `$` first asks for the last id, and then tries with that. The other order would miss an entry that came between the two.
 
 ## Wrong guesses
 
 - `XREAD` with `+` was first the last entry that exists. Valkey 9.1 gives nothing if the entry with the last id has been deleted, and the random comparison found that once in 120,000 commands. Cascade now does the same.
 - An import's final check first compared consumers. But Valkey does not replicate one that `XAUTOCLAIM` has created without claiming anything, so the check failed on a correct copy. It now compares entries, the state, each group's position, and who has each pending entry.
+
+## Speed
+
+These are three runs of `go -C peers run . --case collections --readings 'xrev|xadd'`, with all servers on one core of a busy machine. So only the ratios count, and the manual has no figures yet.
+
+| Measure | Cascade | Valkey |
+|---|---|---|
+| `XADD` with `MAXLEN ~` on one stream of 100, in thousands a second | 31 to 37 | 20 to 34 |
+| The same on a million | 28 to 31 | 21 to 35 |
+| `XREVRANGE` of 20 from 100 that have not changed, in µs | 2.8 to 3.5 | 10 to 13 |
+| The same from a million | 2.0 to 2.3 | 9.4 to 11 |
+
+The aim of twice Valkey's writes is missed, as it is [for lists](lists.md#speed).
