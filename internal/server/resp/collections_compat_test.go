@@ -52,7 +52,7 @@ const (
 		"XRANGE y bound bound counting|XREVRANGE y bound bound counting|XDEL y id id|XREAD counting STREAMS y y from from|XREAD BLOCK 1 STREAMS y from|XREAD STREAMS y y from|" +
 		"XGROUP CREATE y g from creating|XGROUP CREATE y g 0 MKSTREAM|XGROUP CREATECONSUMER y g c|XREADGROUP GROUP g c counting STREAMS y >|XREADGROUP GROUP g c COUNT 2 STREAMS y >|" +
 		"XREADGROUP GROUP g c reading STREAMS y y next next|XACK y g id id id|XPENDING y g|XCLAIM y g c 0 id id claiming|XCLAIM y g c 99999999 id claiming|" +
-		"XAUTOCLAIM y g c 0 bound autoclaiming|~XINFO GROUPS y|~XINFO GROUPS y|TYPE y|" +
+		"XAUTOCLAIM y g c 0 bound autoclaiming|XINFO GROUPS y|XINFO GROUPS y|TYPE y|" +
 		`EVAL "local/p=redis.call('xpending',KEYS[1],unpack(ARGV))/for/_,e/in/ipairs(p)/do/e[3]=0/end/return/p" 1 y g bound bound n whose|` +
 		`EVAL "local/s=redis.call('xinfo','stream',KEYS[1])/s[4],s[6]=0,0/return/s" 1 y|` +
 		`EVAL "local/s=redis.call('xinfo','consumers',KEYS[1],ARGV[1])/for/_,c/in/ipairs(s)/do/c[6],c[8]=0,c[8]<0/end/return/s" 1 y g`
@@ -170,6 +170,7 @@ func (d *collectionDraw) batch(n int) (commands []string, unordered []bool) {
 		}
 		if len(words) > 1 && words[0] != "WATCH" && words[0] != "EVAL" && d.IntN(6) == 0 {
 			words = slices.Insert(words, 0, d.pick("eval"), "1", d.pick("k"))
+			loose = loose || strings.Contains(form, "STREAMS y y") || strings.HasPrefix(form, "XINFO") // A map has no order in Lua.
 		}
 		commands, unordered = append(commands, strings.Join(words, " ")), append(unordered, loose)
 		return loose
