@@ -122,7 +122,7 @@ type content struct {
 	expiresAt time.Time
 }
 
-// contents reads every key as a user would.
+// contents reads every key as a user would. After a small hash it notes whether each field has a lifetime.
 func contents(t *testing.T, servers ...*redis.Client) map[string]content {
 	ctx, all := t.Context(), map[string]content{}
 	for _, c := range servers {
@@ -253,7 +253,7 @@ func TestFollowingNamesWhatItLeavesOut(t *testing.T) {
 	run(ctx, from, "INCR counter", "HSET profile a 1") // They must not build on what Cascade held before.
 	must(t, mover.Process.Signal(os.Interrupt))
 	mover.expect(1, "keys were left out", `"huge": its value has 2000001 bytes`, `"grows": its value`, `"set": a member's name`, `x": its name`, `"leaves": it is in database 2`, `"elsewhere": it is in database 1`)
-	wantSame(t, contents(t, cluster.redis), map[string]content{"comes": {value: "string1"}, "list": {value: "list[a]"}, "counter": {value: "string1"}, "profile": {value: "hashmap[a:1]"}})
+	wantSame(t, contents(t, cluster.redis), map[string]content{"comes": {value: "string1"}, "list": {value: "list[a]"}, "counter": {value: "string1"}, "profile": {value: "hashmap[a:1] false"}})
 
 	mover = cluster.startImport(t, "--follow", isPrimary, "--from", from.url+"/2")
 	mover.awaitReports(1)
