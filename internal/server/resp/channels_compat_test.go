@@ -32,9 +32,6 @@ func TestStockClientsScanAndSubscribe(t *testing.T) {
 		runTool(t, "", *python, "channels.py", portOf(addr), mode)
 		runTool(t, "", "node", "channels.js", portOf(addr), mode)
 	}
-	rounds, stop := count(t, "node", "sockets.js", portOf(node), portOf(gateway))
-	eventually(t, "socket.io has joined two servers", func() bool { return rounds.Load() > 2 || t.Failed() })
-	stop()
 	t.Run("Valkey agrees", func(t *testing.T) {
 		for _, script := range subscriberScripts {
 			dial(t, valkey).playAtOnce(script)
@@ -55,6 +52,10 @@ func TestStockClientsScanAndSubscribe(t *testing.T) {
 			}
 		}
 	})
+	// This comes after the scans, since the adapter of streams leaves a key.
+	rounds, stop := count(t, "node", "sockets.js", portOf(node), portOf(gateway))
+	eventually(t, "socket.io has joined two servers", func() bool { return rounds.Load() > 2 || t.Failed() })
+	stop()
 }
 
 // besideValkey runs a benchmark on Valkey, a follower and a gateway, each with some keys.
