@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,14 @@ func TestStockClientsThroughGateways(t *testing.T) {
 			}
 		})
 	})
+}
+
+// buildClient compiles a module of testdata, and returns the program's path. Call it before t.Parallel:
+// with an empty cache the compiler takes every processor, and would starve the other tests' clusters.
+func buildClient(t *testing.T, module string) string {
+	program := filepath.Join(t.TempDir(), module)
+	runTool(t, "", "go", "-C", module, "build", "-o", program, ".")
+	return program
 }
 
 // count runs a program that prints a line for each round, and returns their number so far.
@@ -120,6 +129,7 @@ func killEachNode(t *testing.T, least int64, start func(addr string, keep keeper
 }
 
 func TestStockClientsNoticeNoNodesDeath(t *testing.T) {
+	redsync, valkeygo := buildClient(t, "redsync"), buildClient(t, "valkeygo")
 	t.Parallel()
 	killEachNode(t, testShards+1, func(addr string, keep keeper) {
 		keep(count(t, *python, "counting.py", portOf(addr)))
@@ -129,18 +139,19 @@ func TestStockClientsNoticeNoNodesDeath(t *testing.T) {
 		keep(count(t, "node", "locking.js", portOf(addr)))
 		keep(count(t, *python, "caching.py", portOf(addr)))
 		keep(count(t, "node", "caching.js", portOf(addr)))
-		keep(count(t, "go", "-C", "redsync", "run", ".", portOf(addr)))
-		keep(count(t, "go", "-C", "valkeygo", "run", ".", portOf(addr)))
+		keep(count(t, redsync, portOf(addr)))
+		keep(count(t, valkeygo, portOf(addr)))
 		keep(count(t, "node", "sockets.js", portOf(addr)))
 	})
 }
 
 func TestJobQueuesNoticeNoNodesDeath(t *testing.T) {
+	asynq := buildClient(t, "asynq")
 	t.Parallel()
 	killEachNode(t, 3, func(addr string, keep keeper) {
 		keep(count(t, *jobsPython, "celery_jobs.py", portOf(addr)))
 		keep(count(t, *jobsPython, "rq_jobs.py", portOf(addr)))
 		keep(count(t, "node", "bull_jobs.js", portOf(addr)))
-		keep(count(t, "go", "-C", "asynq", "run", ".", portOf(addr)))
+		keep(count(t, asynq, portOf(addr)))
 	})
 }
