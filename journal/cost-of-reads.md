@@ -119,3 +119,16 @@ Values of 16 KiB were timed only on the busy machine, in three runs with both bu
 | 64 Redis connections | 14.9, 18.2, 12.2 | 12.8, 14.2, 15.9 | 5.0, 6.6, 6.2 |
 
 So Go clients and 64 connections are level with that build. Eight Redis connections are dearer in two runs of three, and that loss cannot be called repaired.
+
+## Did a plain `GET` get dearer?
+
+Runs on a contended host had suggested so. Builds 5d8da843 and c43f966b then ran alternately, four times each, as one cluster on 32 cores (`--readings '^many/(quick|linearizable)/get$' --beside 4200`). The host took time from the second and third run of the newer build.
+
+| Multiples of Valkey | 5d8da843 | c43f966b |
+|---|---|---|
+| After `READONLY` | 0.90, 0.92, 0.96, 0.75 | 0.86, 0.94, 1.09, 0.85 |
+| With TLS | 0.56, 0.95, 1.08, 0.74 | 0.98, 0.70, 0.81, 0.82 |
+| Linearizable | 2.3, 2.7, 2.5, 1.7 | 1.4, 2.5, 1.3, 1.4 |
+| With TLS | 1.8, 2.5, 2.1, 2.0 | 1.5, 1.5, 2.0, 1.3 |
+
+So a quick `GET` costs the same within the noise, and a linearizable one about a third less.

@@ -30,6 +30,8 @@ func TestAMemberThatRanOnTakesNoSwapAheadOfTheOthersRestarts(t *testing.T) {
 	join(t, c, 0, 3)
 	watch(t, c)(3)
 	first := readAll(t, c, 1)
+	cluster, err := c.Cluster(t.Context())
+	must(t, err)
 	stops[1]()
 	stops[2]()
 
@@ -41,23 +43,26 @@ func TestAMemberThatRanOnTakesNoSwapAheadOfTheOthersRestarts(t *testing.T) {
 	serve(t, members[1])
 	serve(t, members[2])
 	var last Restart
-	readLast := func() error {
-		reply, err := c.guarded(t.Context(), clientv3.OpGet(restartKey))
+	readLast := func(through *Client) error {
+		reply, err := through.guarded(t.Context(), clientv3.OpGet(restartKey))
 		if err != nil {
 			return err
 		}
-		if last = Restart(valueOf(reply.Responses[0])); entryOf(reply.Responses[0]).GetVersion() < 2 {
+		if last = Restart(valueOf(reply.Responses[0])); last == NoRestart {
 			return errors.New("a restart is not recorded")
 		}
 		return nil
 	}
-	eventually(t, readLast)
+	for _, restarted := range members[1:] { // Each serves once it has recorded a restart, which the two may share.
+		own := dial(t, Options{Endpoints: []string{restarted.Listen}, Cluster: cluster})
+		eventually(t, func() error { return readLast(own) })
+	}
 	if now := readAll(t, c, 1)[0]; now.Epoch != 1 {
 		t.Fatalf("%+v was stored by a swap that knew of no restart", now)
 	}
 	eventually(t, func() error {
 		// A member that is starved of processor time records that as one more restart.
-		if err := readLast(); err != nil {
+		if err := readLast(c); err != nil {
 			return err
 		}
 		got, err := c.SwapConfigs(t.Context(), last, successors(first, pair...))

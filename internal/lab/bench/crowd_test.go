@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
+	"github.com/cascade-kv/cascade/internal/lab/fair"
 	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -53,12 +54,18 @@ func TestTheCrowdMakesAllWritesAndAFifthOfTheReads(t *testing.T) {
 }
 
 func TestTheCrowdReadsInItsZones(t *testing.T) {
-	opts := crowdLoad(Plain)
-	opts.CrowdOnly = true
-	r := mustRun(t, (&fakeCluster{zones: 2}).start(t, 4), opts)
-	if z := r.Zones; !r.Passed || z.Own+z.Other != r.Reads.Answered || z.Own < z.Other*2 {
-		t.Fatalf("of %d reads, %+v, with problems %q", r.Reads.Answered, z, r.Problems)
-	}
+	fair.RunShared(t, func(t *testing.T) {
+		opts := crowdLoad(Plain)
+		opts.CrowdOnly = true
+		r := mustRun(t, (&fakeCluster{zones: 2}).start(t, 4), opts)
+		z := r.Zones
+		if !r.Passed || z.Own+z.Other != r.Reads.Answered {
+			t.Fatalf("of %d reads, %+v, with problems %q", r.Reads.Answered, z, r.Problems)
+		}
+		if z.Own < z.Other*2 { // A client whose read is slow rightly leaves its zone for a second.
+			fair.Timed(t).Errorf("the reads were %+v", z)
+		}
+	})
 }
 
 func TestWrongAnswersToTheCrowdFailTheRun(t *testing.T) {

@@ -60,11 +60,14 @@ func TestRealCluster(t *testing.T) {
 	if err != nil || !bytes.Contains(top, []byte("  celebrity\n")) {
 		t.Errorf("top: %v\n%s", err, top)
 	}
-	// The series of refused commands starts with the first.
+	// The series of refused and of rejected commands start with the first.
 	redisClient := redis.NewClient(&redis.Options{Addr: c.Nodes[0].Addr})
 	defer redisClient.Close()
 	if redisClient.FlushAll(t.Context()).Err() == nil {
 		t.Error("FLUSHALL was not refused")
+	}
+	if redisClient.Do(t.Context(), "GET").Err() == nil {
+		t.Error("a GET without a key was not rejected")
 	}
 	checkMetrics(t, url)
 
@@ -80,7 +83,7 @@ func TestRealCluster(t *testing.T) {
 }
 
 // checkMetrics requires every node's metric that the alerts and the manual name, and no
-// label that multiplies series.
+// label that multiplies series. Those of tokens need a secure cluster, and package auth tests them with the Grafana dashboard.
 func checkMetrics(t *testing.T, url string) {
 	_, metrics := fetch(t, url+"/metrics")
 	for _, path := range []string{"../../../deploy/alerts.yml", "../../../docs/operations.md"} {
@@ -89,7 +92,7 @@ func checkMetrics(t *testing.T, url string) {
 			t.Fatal(err)
 		}
 		for _, name := range regexp.MustCompile(`\b(cascade|process)_[a-z_]+`).FindAll(text, -1) {
-			if !regexp.MustCompile(`^cascade_(gateway|archive)_`).Match(name) && !regexp.MustCompile(`(?m)^(# TYPE )?`+string(name)+`\b`).Match(metrics) {
+			if !regexp.MustCompile(`^cascade_(gateway|archive|token)_`).Match(name) && !regexp.MustCompile(`(?m)^(# TYPE )?`+string(name)+`\b`).Match(metrics) {
 				t.Errorf("%s names %s, which nodes do not export", path, name)
 			}
 		}
