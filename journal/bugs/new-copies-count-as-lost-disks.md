@@ -35,4 +35,6 @@ Only then does the layout between reach them, and they open empty copies. The po
 | Record the commit at which a copy was freed, and count the copy once some log reaches that | A surplus copy can reach it, and still lack what the new group wrote later. The record would have to name that group too, and the two forced gaps would keep the advice in any case. |
 | Count such copies once `--no-other-nodes` is given, which is false in that run | An operator knows of accepted losses, and not where the planner has moved a shard. Today a wrong word about a move [drops nothing](stale-layout-refills-freed-copies.md). |
 
+A second reader checked the called-off move on paper, and found that run possible: each node takes its layouts in order. No test plays it. It shows only that today's folders are alike in both runs. With the record of the first option they would differ, so this gap is a choice, and the other two are forced.
+
 **Test.** `TestNodesWithNewCopiesHaveLostNoDisk` is expected to fail.
