@@ -14,3 +14,15 @@ func TestNodesThatAnswerButCannotSaveAreNotGivenUp(t *testing.T) {
 		within 5s c.problem~half
 	`)
 }
+
+// It finds its joiners late, and so widens an intent that has already waited. `cascade recover` goes by this problem.
+func TestAStarvedLoneMemberKeepsSayingThatItLacksWitnesses(t *testing.T) {
+	tell(t, `
+		cluster nodes=8
+		load 20ms
+		kill a b f3 f4 f5
+		starve c 3s
+		within 15s c.problem~half
+		during 15s c.problem~half
+	`)
+}

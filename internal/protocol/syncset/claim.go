@@ -61,7 +61,7 @@ func (s *Set) onClaim(from *peer.Peer, m *wire.Claim) {
 func (s *Set) revise(intent shard.Intent, withdrawn bool) {
 	d := &s.declaration
 	d.intent, d.withdrawn, d.revised = intent, withdrawn, max(d.revised+1, s.host.Now)
-	d.since, d.claiming, d.answers = s.host.Now, question{}, 0
+	d.since, d.overdue, d.claiming, d.answers = s.host.Now, false, question{}, 0
 	s.testimonies.claims.note(s.host.Self, s.claim())
 	s.saveIntent(intent)
 }
