@@ -396,3 +396,7 @@ The last, 4bf65133, had the primary's machine 91% busy. None of its 121 million 
 | In calm, lag within 20 ms of the pings' p99, and writes 15 ms beyond their trips | 52 ms more; 54 ms | [Waits for a processor](where-the-time-goes.md) |
 
 In the third restart, one generator lost half of its time to its host for 7 s, which is why 99% of reads came only from 15 s. No role changed without a fault in any of these runs, except during one preload and when the planner put seats back. None was calm for ten minutes.
+
+## Question: do seats stay for ten calm minutes?
+
+No run since the [one rule for slow members](one-rule-for-slow-members.md) was calm for that long, and its test for a node's own work has since become stricter. The faults and the flood then run once more, on other machines and with the finished build.
