@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -51,11 +52,11 @@ func TestACommandTakesAHundredThousandKeys(t *testing.T) {
 }
 
 func TestADeleteThatFailsHalfwaySaysSo(t *testing.T) {
-	f, keys, writes := newFake(), manyKeys(50_000), 0
+	f, keys, writes := newFake(), manyKeys(50_000), new(atomic.Int64)
 	c := f.connect(t)
 	f.locked(func() {
 		f.intercept = func(*wire.Request) *wire.Refusal {
-			if writes++; writes > testShards {
+			if writes.Add(1) > testShards {
 				return wire.Refuse(wire.Invalid, "no more")
 			}
 			return nil
