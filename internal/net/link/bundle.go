@@ -209,7 +209,7 @@ func (m *Mesh) serveBundled(c *Conn, h Hello) {
 		return
 	}
 	if last {
-		m.running.Go(func() { m.serveClient(b, h, func() {}) })
+		m.door.running.Go(func() { m.serveClient(b, h, func() {}) }) // This goroutine counts there, so Close cannot miss it.
 	}
 	select {
 	case <-b.wanted:
