@@ -43,6 +43,7 @@ type dumpLine struct {
 	Value     string `json:"value,omitempty"`
 	Bytes     []byte `json:"value_base64,omitempty"`
 	ExpiresAt int64  `json:"expires_at_ms,omitempty"`
+	Continues bool   `json:"continues,omitempty"` // It has further members of the collection on the line before.
 }
 
 // backUp keeps taking backups and exports during one of the single faults, and records
@@ -235,11 +236,16 @@ func readBackup(folder string) (dump, error) {
 }
 
 func (d dump) addLines(lines []byte) error {
+	var lastKey string
 	for line := range bytes.Lines(lines) {
 		var row dumpLine
 		if err := json.Unmarshal(line, &row); err != nil {
 			return err
 		}
+		if row.Continues && row.Key == lastKey {
+			continue
+		}
+		lastKey = row.Key
 		if _, repeated := d.rows[row.Key]; repeated {
 			return fmt.Errorf("the key %q is there twice", row.Key)
 		}
