@@ -72,4 +72,5 @@ An outage now needs a change of the sync set, or 2 s in which a confirmation was
 | **The stricter test for an outage**, in two runs | 11,600; 9,100 | 89%; 84% | 7; 4 |
 
 The fourth row's trial changed two constants and the refusal's text, and was dropped. A shorter allowance for the commit's time was built and not run.
-Most of the late writes are now those of the first five seconds, before the queues have recognised the flood.
+In those two runs, most of the late writes were those of the first five seconds, before the queues had recognised the flood.
+A third, on machines that lost more time to their hosts, [collapsed all the same](rig-runs.md#question-do-seats-stay-for-ten-calm-minutes). So the followers' load is a cause by itself, and it is still open.

@@ -400,3 +400,20 @@ In the third restart, one generator lost half of its time to its host for 7 s, w
 ## Question: do seats stay for ten calm minutes?
 
 No run since the [one rule for slow members](one-rule-for-slow-members.md) was calm for that long, and its test for a node's own work has since become stricter. The faults and the flood then run once more, on other machines and with the finished build.
+
+### The run
+
+Build 7e88c30d. The primary's machine was 85% busy, and the median server lost 11% of its time to its host. None of 287 million answers was wrong, and two recorders' 280,297 operations passed every check of safety.
+
+**No role changed in ten calm minutes,** nor in the preload. In the first 500 s, excess lag p99 was 89 ms beside pings' 33, and writes took 44 ms beyond their trips at the median.
+
+From then on, the host of one generator took about half of its time, and it ran up to 40 s behind. So by all six generators, no more than about 90% was in time for the rest of the run, and **the run passes no gate.** The table leaves that generator out.
+
+| Event | The other five generators |
+|---|---|
+| Everything loses power, three times | 99% of writes were in time from 12, 11 and 10 s, and of reads from 13, 13 and 11 s. |
+| The far secondary's machine pauses; the primary's loses power | Gaps of 2.1 s, and every read served. Excess lag p99, by all generators, was 340 and 305 ms. |
+| 100,200 writes a second | **It collapsed again.** 47% of the confirmed writes were in time, followers fell 10 s behind, and in the worst second 67% of reads were served. No role changed. Writes were calm 1 s after, and reads 4 s after. |
+
+In the flood, all eight machines of the members' two regions were 95 to 100% busy, and one lost half of its time to its host. So the false outages were one cause of such collapses, and not the only one.
+A primary still takes what it can bear itself, and slows down only when most of its followers lag. The one trial of a lower threshold ran before the false outages were fixed, so it should be repeated.
