@@ -480,6 +480,9 @@ func (r *Router) keepWayOutOfZone(g *group, req *wire.Request, now shard.Instant
 	if r.opts.Zone == "" || g.reader.gateway || r.crowded(now) {
 		return
 	}
+	if n := g.reader.conn; n == nil || !n.greeted { // A hedge would take the read to whichever handshake ends first.
+		return
+	}
 	p := r.choose(g, []attempt{{peer: g.reader}}, now)
 	if p == nil || p.Region != g.reader.Region || p.Zone == g.reader.Zone || r.reluctance(p, now) > 0 {
 		return

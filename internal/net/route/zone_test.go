@@ -87,3 +87,21 @@ func TestTheFirstReadsAfterAZonesLossNeedNoNewConnection(t *testing.T) {
 		}
 	})
 }
+
+func TestAClientDialsNoOtherZoneBesideItsFirstHandshake(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newRegion(t, 9)
+		r := f.dialMany(t, 1, Options{Zone: "z1"})[0]
+		for _, n := range f.followersIn("z1") {
+			n.freeze()
+		}
+		r.Submit(get("k"), Plan{Timeout: time.Second}, make(waiter, 1))
+		time.Sleep(dialAfter / 2)
+		r.mu.Lock()
+		defer r.unlock()
+		if p := r.groups[0].reader; p.Zone != "z1" {
+			t.Errorf("it reads from %s", p.Zone)
+		}
+	})
+}
