@@ -1,10 +1,3 @@
-// Package cascade is the Go client for Cascade, a sharded key-value store whose
-// reads are served by trees of followers.
-//
-// Writes go to a shard's primary and are retried without being applied twice.
-// Reads go to a near follower, return the log position that they reflect, and
-// never go backwards within a Session. Keys are strings of any bytes. Keys with
-// the same {tag} share a shard, and can be scanned and written together.
 package cascade
 
 import (

@@ -30,7 +30,7 @@ const (
 
 // Member is a field of a hash with its Value, a member of a sorted set with its Score, or a member of a set.
 // In a list it is a Value, and its Name is a whole number: its place. Places rise from left to right, and may have gaps.
-// A stream has members for its entries and for the state of its groups, as docs/streams.md describes.
+// A stream has members for its entries and for the state of its groups, as internal/protocol/command/streamformat.go lists them.
 type Member struct {
 	Name  string
 	Value []byte

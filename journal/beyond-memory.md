@@ -1,6 +1,6 @@
 # A group with ten times as much data as memory
 
-**Question.** Does one group serve the Murmur mix from data ten times its memory, page cache included, through a kill and a rebuild? [State](../docs/state.md#data-beyond-memory) has the commands.
+**Question.** Does one group serve the Murmur mix from data ten times its memory, page cache included, through a kill and a rebuild? [State](figures-of-features.md#data-beyond-memory) has the commands.
 
 ## On one machine
 

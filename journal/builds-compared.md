@@ -3,6 +3,32 @@
 Each table here ran two builds in turn, to show what the changes between them cost or gained. [The manual](../docs/performance.md) has the terms, the machine and the newest figures.
 Times are in milliseconds, and the newest comparison comes first.
 
+## The limit on intake, and small frames
+
+`c971d794` has those changes, and `f1b2a065` lacks them. These are thousands of durable writes a second on 86 shards, with Valkey's of the same run in brackets.
+
+| Writes in flight | `f1b2a065` | `c971d794` |
+|---|---|---|
+| 256 | 71 (49), 79 (48), 61 (41) | 71 (47), 70 (45), 67 (46) |
+| 4,096 | 236 (192), 231 (193), 182 (148) | 209 (171), 206 (180), 176 (177) |
+
+So 4,096 writers may have lost up to a tenth, which is within the earlier build's range and was not traced. On one shard they lost nothing. The costs of reads and the gaps in one region were alike.
+
+## Against the first build
+
+`cascade bench --slice --duration 20s` ran on a million keys. The host kept the machine's processors waiting for 82 to 88 s in each of the baseline's runs, and for 9 to 44 s in the others.
+
+| | `8e3b7cc` | `15d0c577` |
+|---|---|---|
+| Lag p50 | 3.2, 3.0, 3.1 | 0.39, 0.46, 0.56 |
+| Lag p99 | 10.9, 9.0, 8.6 | 2.1, 2.3, 4.5 |
+| Read p99 | 8.3, 9.6, 6.7 | 2.1, 2.1, 2.3 |
+| Write p99 | 42, 24, 30 | 9.3, 13, 69 |
+| Server cores | 14.4, 13.5, 15.1 | 9.9, 9.7, 11.2 |
+| Load held | Never | Once |
+
+The third new run had one gap of 181 ms in its writes, which was not traced. [The manual](../docs/performance.md#the-slice) has the comparison with `6e8a7280` and Valkey.
+
 ## Writes with and without a timer
 
 The slice's figures are of `cascade bench --slice`, and those of 256 writers of `go -C peers run . --case writes`. The crowd has 2,000 clients, and its two columns, like those of 256 writers, are from separate sets of runs.

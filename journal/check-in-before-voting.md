@@ -2,7 +2,7 @@
 
 ## The problem
 
-A disk that is restored in place looks like any other, so a member that starts from its folder may have forgotten entries and votes. The store copes by recording a restart, after which swaps wait for the nodes to vouch ([S10](../docs/recovery.md#s10-witness)). That record goes through Raft, so the member had to vote first.
+A disk that is restored in place looks like any other, so a member that starts from its folder may have forgotten entries and votes. The store copes by recording a restart, after which swaps wait for the nodes to vouch ([S10](../docs/protocol.md#s10-witness)). That record goes through Raft, so the member had to vote first.
 One restored member of three could thus elect a leader that lacked a swap, and stall before its record. [The same epoch was then given out twice](bugs/restored-member-votes-too-early.md), in three runs of three.
 
 The record was also made far too often. Every restart of every member put the store in question, and nine known stops of a shard began with that.

@@ -1,6 +1,6 @@
 # Checks of earlier builds
 
-These runs checked the promises on builds that have since been replaced. [The manual](../docs/guarantees.md#the-latest-runs) has the latest.
+These runs checked the promises on builds that have since been replaced. [A later entry](figures-of-features.md#checks-on-separate-machines) has the latest.
 
 ## On separate machines, under a crowd
 
@@ -71,7 +71,7 @@ A checker that shares no code with `cascade verify` replayed a record of Go and 
 Its 93 episodes of faults included kills, pauses, cuts, lost packets, losses of power that drop unsynced data, moves and rebuilds of the control store.
 None of 138,100 confirmed writes was lost, and none of 163,369 reads was wrong. It did not cover Redis Cluster clients or backups.
 
-The slowest failover for a client is one in which the old primary and every follower are cut off from the secondaries. It looks like a stop of the members, from which clients [keep away for 4.5 s](../docs/client.md#finding-another-way).
+The slowest failover for a client is one in which the old primary and every follower are cut off from the secondaries. It looks like a stop of the members, from which clients [keep away for 4.5 s](../internal/net/route/doc.go).
 With regions 140 to 220 ms apart and a timeout of 1 s, it took up to 10.4 s at `0417255`. With [the present client](bugs/k35-followers-cut-from-secondaries.md) it takes about 7 s.
 
 ## In the simulator

@@ -51,7 +51,7 @@ Unless they say otherwise, these figures are from one core of a very busy machin
 Reusing the memory of a primary's reads was not measured by itself. The first read after a change of a large collection still costs what the column "Before" says.
 
 With all servers on that one core, the three reads of `peers --case collections` took 0.75 to 0.78 of Valkey's time. That was misleading: on 16 quiet cores they take
-[1.5 to 1.9 times Valkey's](../docs/collections.md#beside-valkey). In a profile of `HGETALL` on one core, the command is a sixth of the time. Most of the rest is system calls, and the ping of rule R6.
+[1.5 to 1.9 times Valkey's](figures-of-features.md#collections-beside-valkey). In a profile of `HGETALL` on one core, the command is a sixth of the time. Most of the rest is system calls, and the ping of rule R6.
 A likely cause, which was not confirmed, is that fewer reads share each ping when nothing queues.
 
 **The aim of twice Valkey's writes is missed.** `HINCRBY` goes as fast as a plain put. A `ZADD` with a trim changes four elements on every copy, and

@@ -29,4 +29,4 @@ Two more comparisons timed `a409598e`, which has the last fixes. The second was 
 
 The median of the eight runs is 11.8 cores on the old build, and 12.1 on the new.
 
-The slice uses the Go client. [Postmarks](postmarks.md) has the cost for Redis clients. The larger cost is in availability: several fixes make a shard wait where it used to go on, and each such wait is among the [known issues](../README.md#known-issues).
+The slice uses the Go client. [Postmarks](postmarks.md) has the cost for Redis clients. The larger cost is in availability: several fixes make a shard wait where it used to go on, and each such wait is among the [known issues](../docs/known-issues.md).

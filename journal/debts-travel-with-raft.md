@@ -25,7 +25,7 @@ If several members have forgotten the entry, D stands for any of their debts, an
 
 **2. A swap's member knows what its leader knows.** The roll call includes a linearizable read, which the member makes as the leader, or which the leader answers with a Raft message. So if the history lacks an entry, the leader is not clean by step 1, and the member knows D when the roll call ends. That holds too for a deposed leader whose heartbeat R has answered.
 
-**3. It then finds a restart from after the loss.** The key of D is written only together with a new restart, and only after R has drawn D. Every swap that R can have forgotten was sent before that, so it is one of those that the nodes' vouches cover ([S10](../docs/recovery.md#s10-witness)).
+**3. It then finds a restart from after the loss.** The key of D is written only together with a new restart, and only after R has drawn D. Every swap that R can have forgotten was sent before that, so it is one of those that the nodes' vouches cover ([S10](../docs/protocol.md#s10-witness)).
 The member looks in the history to which it will add the swap. A payment in another history does not count, such as one that the restored members made as a quorum of their old list.
 
 **4. A member X that knew D restarts.** Its log may hold a history that lacks the entry, and it has forgotten D.

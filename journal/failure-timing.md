@@ -1,6 +1,6 @@
 # What the first drills at full size showed
 
-All on a 32-vCPU AMD EPYC virtual machine. [Later drills](figures-of-earlier-builds.md#drills) and [the manual](../docs/failures.md#measured) have newer figures.
+All on a 32-vCPU AMD EPYC virtual machine. [Later drills](figures-of-earlier-builds.md#drills) and [those of a later build](figures-of-features.md#single-faults) have newer figures.
 
 ## Changed
 

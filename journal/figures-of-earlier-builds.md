@@ -256,7 +256,7 @@ Doubling needs spare processors and disk. From 9 nodes to 18 on 8 vCPUs at 4MiB,
 Milliseconds for one call at a time: the median, or the mean for removals. Rows have 100 bytes unless a size is given.
 The cluster has five nodes and 16 shards on loopback, and both clients use the same follower. It ran before release `7647529`, on 12 cores of a
 shared 32-core AMD EPYC with a load average near 45, where the same figure varies twofold between runs. The RESP column leaves out the
-[ping to a neighbour](../docs/redis.md#quicker-reads-with-readonly) that a quick read waits for, which adds about 0.25 ms on such a machine.
+[ping to a neighbour](../docs/redis.md#how-fresh-a-read-is) that a quick read waits for, which adds about 0.25 ms on such a machine.
 
 ```sh
 go test -run '^$' -bench Operations -benchtime 500ms .
@@ -381,7 +381,7 @@ This shows what the second region costs a writer in the primary's own. It is of 
 ### Beside other systems
 
 These figures are of `go -C peers run .`, without TLS, at `01cf9ad` and for the peak at `229d778`.
-Those builds had no forwarders, committed before a new primary had a third member, and answered quick Redis reads without a [ping to another host](../docs/time.md#r6-sighting).
+Those builds had no forwarders, committed before a new primary had a third member, and answered quick Redis reads without a [ping to another host](../docs/protocol.md#r6-sighting).
 
 
 The slice ran for 20 s at a time with servers on 16 cores. The search for the peak had those cores too.
@@ -420,3 +420,136 @@ The other cases had 9 cores for the servers and 9 for the generator, on a machin
 | Three times the writes | 1.6 to 2.5 times | The primary's one lock is held [three quarters of the time](closed-loop-writes.md#what-is-left), and the largest part, applying, is a third of that. |
 | Twice the reads on a core | 1.2 times | The kernel and cache misses take [57% of the core](slice-cost.md#a-saturated-follower). |
 | Read p99 of 2 ms on the Murmur mix | 3.3 in one region, and 1.8 in six on another host | A read waits up to 0.9 ms for its frame. [Pages that come from the files](inboxes.md) take a fifth of a node, and the slice then fills the machine. |
+
+## One group on 24 machines, at `4bf65133`
+
+These figures are of 63 nodes on 24 machines of two cores. The load is the Murmur mix at the slice's rates, on 60,000 users, with a crowd of 2,000 clients and no gateway.
+The primary's machine was 91% busy, and plain pings within a region had a p99 of 15 ms. No answer was wrong. [The journal](rig-runs.md) has the build, other runs, and a run of 20,000 clients.
+
+| Event | Writes | Reads |
+|---|---|---|
+| None, for 50 s | 54 ms beyond their round trips at the median, and 210 ms at p99 | p99 of 29 ms, and excess lag p99 of 67 ms |
+| The far secondary's machine pauses | A gap of 1.8 s | All served. Excess lag p99 was 358 ms over 14 s, since followers then apply the gap's writes at once. |
+| The primary's machine loses power | A gap of 1.9 s | All served, with an excess lag p99 of 103 ms |
+| 100,000 writes a second, for a minute | 9,100 a second were confirmed, 84% of them within a second. The rest were refused, after the first 4 s within a second. All were in time again 2 s later. | At least 99.9% served in each second |
+| Every machine loses power, three times | Every shard is back 7 to 9 s after the restart. 99% are in time from 15, 16 and 15 s. | 99% served from 10, 9 and 15 s |
+
+On machines that lost more time to their hosts, the same flood filled those of two regions. Their followers fell 10 s behind, up to a third of all reads were late or failed, and half of the confirmed writes were late. Gaps were 2.1 s there.
+
+These faults ran once, with an earlier release on quicker machines.
+
+| Event | Writes | Reads |
+|---|---|---|
+| A head's machine pauses | A gap of 0.5 s | All served, with an excess lag p99 of 56 ms |
+| The primary's region hears nothing | A gap of 2.6 s outside it | Those inside it are refused after 5 s |
+| The primary's region cannot send | A gap of 4.0 s outside it | The same |
+| The members' two regions are cut from each other | A gap of 7.0 s | 99.98% served |
+
+In two other runs, [homes](../docs/homes.md) changed the median write as follows, in milliseconds. With them, excess lag p99 was 60 ms.
+
+| From | us-east | us-west | eu-west | eu-central | ap-northeast | ap-southeast |
+|---|---|---|---|---|---|---|
+| Without homes | 94 | 158 | 163 | 184 | 244 | 307 |
+| At home | 82 | 85 | 38 | 49 | 81 | 88 |
+
+## The slice and its reads, up to `f1b2a065`
+
+Servers and generator shared one quiet machine of 32 vCPUs. Times are in milliseconds.
+
+### Writes
+
+At the slice's rate a write takes 2.6 to 3.1 ms at the median, of which about 1 ms is the wait for its [batch](batches.md). That is from `cascade bench --nodes 7 --shards 86 --writes 4200 --reads 2000`,
+in the two runs of three whose host was not starved. [Scale](../docs/scale.md#one-group-on-24-machines) says what a write takes across regions.
+
+These are thousands of durable writes a second on three nodes and 86 shards, from `go -C peers run . --systems cascade,valkey --case writes,deep-writes --duration 1s`. The runs with `--secure` are of an earlier build, and the host was contended in the second.
+
+| Writes in flight | Cascade | Valkey 9.1, with `WAITAOF` |
+|---|---|---|
+| 256 | 70, 71, 73 | 50, 45, 48 |
+| 4,096 | 215, 219, 232 | 173, 157, 176 |
+| 256, with `--secure` | 61, 51, 52 | 47, 38, 40 |
+| 4,096, with `--secure` | 187, 173, 164 | 80, 63, 60 |
+
+A node's lock sets the rate of 4,096, so a group that needs more should have several `--sync-sets`. [The journal](applying-beside-the-steps.md#what-is-left) says where the time goes.
+
+### Beside Valkey
+
+These figures are of `go -C peers run . --systems cascade,valkey --case slice --keys 100000 --duration 6s --runs 1`, three times over. [The method](../peers/README.md) gives each system's settings.
+
+| The slice | Cascade | Valkey 9.1 |
+|---|---|---|
+| Read p99 | 2.8, 2.1, 3.0 | 4.1, 3.7, 3.6 |
+| Write p99 | 6.2, 5.3, 5.9 | 7.5, 6.8, 6.5 |
+| Lag p50 | 0.8, 0.7, 0.8 | 0.3, 0.3, 0.3 |
+| Lag p99 | 2.1, 2.1, 2.3 | 1.3, 1.2, 1.2 |
+| Server cores | 8.9, 8.6, 9.1 | 7.4, 7.4, 7.5 |
+| Load held | Three times | Three times |
+
+Valkey is fresher because it forwards a write before it confirms it, so its replicas can show one that is then lost. [The journal](the-tail-of-lag.md) says where the lag and the time go.
+
+### Under a crowd
+
+This is the same command with `--clients 2000`. The host withheld some processor time during the first pair of runs.
+
+| The slice with the crowd | Cascade | Valkey 9.1 |
+|---|---|---|
+| Read p99 | 5.5, 2.2, 1.8 | 2.0, 2.2, 2.6 |
+| Write p99 | 20, 11, 8.3 | 8.3, 7.3, 8.1 |
+| Lag p50 | 0.7, 0.6, 0.4 | 0.2, 0.2, 0.2 |
+| Lag p99 | 4.9, 2.7, 2.2 | 0.8, 0.7, 0.9 |
+| Server cores | 11.7, 11.8, 11.3 | 11.1, 11.1, 11.3 |
+| Load held | Once | Three times |
+
+### Failover in one region
+
+This is the **write gap**, in which a shard confirms nothing. `cascade bench --slice --fault kill-primary,pause-primary` causes these faults, and each was caused twelve times.
+
+| The primary is | Write gap |
+|---|---|
+| Killed | 69 to 88 |
+| Paused | 730 to 900 |
+
+### The cost of reads
+
+This is the processor time that a read takes on the server that the client talks to, as a multiple of Valkey 9.1's in the same run. The command is `go -C peers run . --case costs --systems cascade,valkey --keys 200000 --beside 4200`,
+and [its method](../peers/README.md#the-cost-of-reads) describes the traffic. So the keys get 4,200 writes a second meanwhile. The tables give the median and the range of three runs of a second, on a machine of 32 cores that ran four such clusters side by side. Its host was contended in two of the runs.
+
+| Redis clients, 64 pipelined connections | `GET` | `MGET` of 20 | `HGETALL` of 10 | `ZREVRANGE` of 20 | `CS.SCAN` of 20 |
+|---|---|---|---|---|---|
+| Valkey, in µs | 1.4 | 16 | 5.1 | 6.4 | 7.8 |
+| A node, after `READONLY` | 1.0 (1.0 to 1.4) | 1.1 (1.0 to 1.3) | 0.4 (0.3 to 0.4) | 1.4 (1.0 to 1.7) | 1.3 (1.1 to 1.6) |
+| A node, linearizable | 1.7 (1.6 to 2.7) | | | | |
+| A gateway | 1.2 (1.2 to 1.4) | 1.2 (1.2 to 1.4) | 0.6 (0.4 to 0.6) | 1.1 (1.0 to 1.3) | 1.6 (1.6 to 1.8) |
+| Valkey with TLS, in µs | 2.0 | 25 | 5.5 | | |
+| A node with TLS, after `READONLY` | 1.0 (0.7 to 1.0) | 1.0 (0.9 to 1.0) | 0.4 (0.4 to 0.6) | | |
+| A node with TLS, linearizable | 2.7 (1.5 to 2.9) | | | | |
+| A gateway with TLS | 1.1 (0.9 to 1.1) | 1.2 (1.1 to 1.5) | 0.5 (0.4 to 0.6) | | |
+
+With eight connections a quick `GET` takes 1.8 (1.3 to 2.5). On a busy machine, one of 16 KiB took 2.6 (2.2 to 2.6), and 4.3 (3.6 to 4.9) with eight connections. The writes beside those are as large.
+In an earlier build a pipeline with a `SET` for every seven `GET`s took 10 (9 to 11), since it waits for each write's commit, and Valkey does not sync.
+
+| Go clients, 8 pipelined connections | 200 bytes | 16 KiB | 20 keys | Page of 20 |
+|---|---|---|---|---|
+| A node | 0.9 (0.7 to 1.1) | | 1.0 (1.0 to 1.5) | |
+| A node, on a busy machine | | 1.5 (1.5 to 1.9) | | |
+| A node, in an earlier build | | | | 1.1 (1.0 to 1.2) |
+| A node with TLS, in earlier runs without writes | 1.0 | 0.8 | 0.9 | 1.1 |
+| A gateway, in those runs | 2.0 | 2.4 | 2.5 | 1.6 |
+
+| 1,000 thin connections, 200 bytes | Multiple |
+|---|---|
+| Valkey, which takes 37 to 62 µs | 1 |
+| Go client | 1.1 (0.9 to 1.2) |
+| Redis, after `READONLY` | 1.2 (1.2 to 1.4) |
+| Redis, linearizable | 1.4 (1.3 to 1.7) |
+| Redis, at a gateway | 1.1 (1.1 to 1.1) |
+
+These are millions of reads a second with `--cores 6 --readings crowd/quick`, which gives Valkey six I/O threads. The node used at most 2.7 of its cores, so they are not its limit.
+
+| 240 pipelined connections | A node, after `READONLY` | Valkey |
+|---|---|---|
+| `GET` | 1.8, 1.0, 1.5 | 1.4, 1.0, 1.2 |
+| `HGETALL` of 10 | 2.3, 1.3, 1.3 | 0.25, 0.17, 0.21 |
+
+A linearizable read also takes the other nodes one to three times as much again. When thin Redis connections bring a server over 2,000 requests a second, it reads them once a millisecond,
+so that they share a ping or a round. A connection that sends one request right after another soon stops waiting for that. [The journal](cost-of-reads.md) has the profiles.

@@ -15,7 +15,7 @@ These runs of 3,000 nodes came before shared failovers, the line and gateways, a
 - TLS and fsync were on. The network really delayed packets by `deploy/regions.json`, without its jitter, and dropped 0.1% between regions.
 - Traffic goes through tunnels that use the machines' own cores, with an MTU of 60,000. A round trip within a region takes 1 to 2 ms.
 - **The data is small:** the Murmur mix on 940,000 users, which is 20,000 a group and about 80 MB a node at the start. It fits in memory.
-  [Each region has its own users](../docs/bench.md#many-machines).
+  [Each region has its own users](../internal/lab/bench/README.md#many-machines).
 
 ## Steady load at full size
 
@@ -134,7 +134,7 @@ Idle, soon after a cold start. The 3,000 nodes were on 36 machines here.
 | 3,000 | 0.6% | 50 MB | 84, 1,264 | 10%, 650 MB |
 
 The first two counts of sockets are from after a load. They are bounded by a node's group: under load at full size the median was 43. Those builds opened about
-20 to each peer in another region, which in later builds only a [busy lane](../docs/wire.md#lanes) does.
+20 to each peer in another region, which in later builds only a [busy lane](../internal/net/link/doc.go) does.
 
 ## The bottleneck
 

@@ -65,3 +65,51 @@ Write gaps were measured and not judged, since a recorder counts the cut and the
 
 A generator's clients use only its own group, and two generators share a gateway. Real ones would use all 47 groups, so a gateway's frames would be emptier, and the servers would cost more.
 In the four-group runs, the regions in which a follower served almost nothing were those with a machine that lost half of its time to its host. Clients leave such a follower on purpose.
+
+## Its figures
+
+| Role | Machines | Each runs |
+|---|---|---|
+| Servers | 348 of 4 cores | 8 or 9 nodes, with the defaults |
+| Generators | 144 of 4 cores | A gateway, and two generators that each load one group |
+| Control store | 5 of 8 cores | One member |
+| Recorders | 3, with 12 cores in all | `cascade verify record --sample 8` |
+
+The load was the Murmur mix on 470,000 users. A crowd of 20,000 clients behind the gateways made the writes and a fifth of the reads. Each client used only one of the 47 groups, which costs less than using all.
+
+**The generators could not make the whole load.** Their hosts took a tenth of their time, and 90 of the 282 fell over a second behind. They made 14.7 million reads a second, and 86% of those were served within a second of their schedule.
+Unless it says "all", the table has the 166 generators whose own delay stayed under 250 ms at p99. At half the peak, all generators had 99.0% served.
+
+| Event | Target | Measured | |
+|---|---|---|---|
+| Cold start | Every copy serves within 60 s | 31 s | Met |
+| No fault, for 150 s | The load is held, and no role changes | Every read was answered, with a p99 of 115 ms, beside 47 ms for plain pings. Excess lag p99 was 175 ms. 2% of all writes were shed, and 16 groups changed members. | Missed |
+| A machine loses power every 10 s, twelve times | Write gap p99 of 2 s | The longest gap was under 2 s in 42 groups, at most 3.2 s in four, and 21 s in one whose primary was starved. | Missed |
+| | 99.999% of writes reach a follower within 2 s | 99.97% | Missed |
+| us-west is cut off for 20 s | Writes elsewhere within 5 s | 44 groups did, and three took 5.4, 8.9 and 11.8 s. | Missed |
+| | Fresh within 30 s, with no snapshot | Excess lag p99 of all was under 0.4 s after about 16 s, and no snapshot was sent. Over 0.1% of samples were still late after 28 s. | Partly met |
+| Everything loses power | Writes within 10 s of the restart | After 8 to 19 s, and 10 s in the median group | Missed |
+| | 99% served within 30 s | 85% after 32 s, and 98% after 64 s | Missed |
+| The control store is down for two minutes | Healthy shards notice nothing | No role changed, and 99.999% of reads were served. 562 reads failed, and the nodes took 7% more processor time. | Nearly met |
+| Throughout | No loss and no wrong answer | None among all 8.9 billion answers, or the recorders' 685,132 operations | Met |
+
+The shed writes belonged to three groups whose primaries were on full machines. A cut of the region with the control leader, at half the peak, stopped 16 groups for 8 to 17 s. The fixes for [the first](bugs/two-starved-members.md) and [the second](bugs/store-stalls-after-its-leader-is-lost.md) have run only on one machine.
+The servers kept 708 of their 1,392 cores busy, and their hosts took another 163.
+
+## As the fleet grows
+
+In a cluster of several groups, only the members of sync sets stay connected to every control member. Any other node keeps one connection, and the planner hears of each group through one of its nodes.
+At full size a control member had 700 to 2,100 sockets, and up to 5,200 just after a power loss. `cascade status` took 6.6 s there, across the six regions.
+With 1,008 nodes on one machine of 32 cores it takes under 2 s, and the dashboard's look at all nodes 0.2 s
+(`go test ./internal/lab/devcluster -run - -bench Fleet -benchtime 1x -fleet-nodes 1008`, three runs).
+
+Every node holds the whole layout, since any node describes the cluster to a client and forwards any key. It builds a router only
+once a Redis client needs one (`go test ./internal/server/node -run - -bench Fleet`, six runs on a busy machine).
+
+| Nodes | Memory for the layout and each shard's counters | With a router | Taking a move between other groups | With a router |
+|---|---|---|---|---|
+| 63 | 0.02 MB | 0.06 MB | 0.01 ms | 0.01 ms |
+| 3,000 | 0.6 MB | 2.3 MB | 0.14 to 0.33 ms | 0.13 to 0.35 ms |
+
+In the simulator (`go test ./internal/lab/sim -run - -bench Fleet -benchtime 1x`), fleets of 63, 630 and 3,000 nodes send 32 frames a second a node when idle, and
+416 to 486 at the peak's rate of writes. A node has 11 or 12 peers. [Placement](placement.md#grouped-or-scattered) compares that with scattered shards.

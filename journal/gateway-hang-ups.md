@@ -54,6 +54,32 @@ Those guesses (`farewell.go`) remain for this case alone.
 
 **Two hang-ups, one from before its connection was accepted.** The kernel does not tell when that one came.
 
+## What can still land late
+
+| Case | When it can land |
+|---|---|
+| The later write goes through another gateway or a node, or is a Go client's, and the gateway had already begun to send the first. | The primary [refuses the first](postmarks.md), unless the two were sent within 20 ms, or other clients have overtaken it twice already. |
+| The same, and the hang-up came within 100 ms of the commands before it, as it does behind a full socket. | The gateway may take it for a client that still listens, and run its writes until a reply draws a reset. After a pause of 2.5 s it runs none. |
+| The hang-up arrives after the later write. The network or a proxy has delayed it. | Until the hang-up arrives, the two writes are concurrent. |
+| The client closed only its sending half, behind over 8 MiB of input, or behind any while the gateway has no room to read ahead. | Until the hang-up arrives. The client still gets its replies. |
+| Both connections have hung up, one of them before the gateway accepted it. | That one counts as hanging up when it was accepted. |
+
+## What a script that half-closes meets
+
+A client that closes only its sending half, within 100 ms of its last command, still has its commands run and answered, as `nc` expects. But it looks like one that has left, so its writes can get errors that others' do not:
+
+- Later writes wait up to 20 ms from its hang-up for its input to be read, and up to a second for its writes to their own tags to start. Then they go ahead, and its writes to those tags get `UNAVAILABLE`.
+  All its writes do if 262,144 tags have gone ahead, or if the gateway took over 100 ms to accept it while others wrote.
+- The end of TLS hides how old the commands before it are. So after a stall, or if a pipeline of over 100 ms ends in a trickle, a write gets `UNAVAILABLE` if another client has written its key since the hang-up.
+- Its writes are not retried through a failover. One is tried again only in its first second, and only if it is known to have written nothing.
+
+TCP sends a hang-up behind all of the client's input, so a full socket can hide one. A connection that has had 16 KiB waiting therefore counts as backed up, until its input has paused for two round trips.
+
+- A later write to the same key or tag waits for that connection's write in flight.
+- Once a later write has gone ahead, that connection's writes to the tag wait a few milliseconds for proof that its client is still there. The gateway reads on until the input pauses, or sends a byte of a reply and sees no reset.
+  For that, while 4 MiB of a connection's input wait, the last byte of its replies waits for the next reply.
+- If it finds a hang-up instead, those writes get `UNAVAILABLE`. So `cat commands | nc` can get errors for keys that others write at the same moment. `redis-cli --pipe` does not.
+
 ## The price
 
 Each request of writes makes three system calls under one lock, and each write is counted by its tag. `BenchmarkGuardOfAWrite` gives 2.7 to 3.2 µs on a busy machine, where a lone `SET` cost the gateway about 140. A connection that hangs up while its goroutine is busy, as in `CS.CHANGES`, delays all writes for up to 20 ms.

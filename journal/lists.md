@@ -38,7 +38,7 @@ A queue with 256 clients kept its rate for ten minutes, with all servers on one 
 
 ## Speed
 
-[The manual](../docs/lists.md#beside-valkey) has the figures. A queue makes 1.6 to 1.8 times Valkey's rate in the same run, and a capped list 1.0 to 1.4 times, where the aim was 2. `LRANGE` costs 1.2 to 2.1 times Valkey's time.
+[A later entry](figures-of-features.md#lists-beside-valkey) has the figures. A queue makes 1.6 to 1.8 times Valkey's rate in the same run, and a capped list 1.0 to 1.4 times, where the aim was 2. `LRANGE` costs 1.2 to 2.1 times Valkey's time.
 
 Little of that is the list's. Of the 26 µs that all servers spent on an `LPUSH` with an `LTRIM` on one core, the two commands took 1.5, and most of that was finding the head among the unapplied entries.
 An `LRANGE` that repeats comes from the cache of answers, and costs what a `ZREVRANGE` does. On one shared core that was half of Valkey's time, and on 16 it is about twice, so the cost is that of spreading 8 connections over many processors, or of something else that one core hides. That was not looked into.

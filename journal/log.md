@@ -20,7 +20,7 @@ After a crash a sector is intact or blank. Anything else is damage. The first se
 is flagged, so a blank one before a later batch is damage too. Segments have their whole length from
 the start, so truncation shows. A one-sector `head` file names the segments, so deletion shows. It
 is also overwritten, without a sync, after every sync, which exposes an older copy of the last
-segment. `docs/storage.md` says what that leaves undetected.
+segment. `internal/storage/wal/doc.go` says what that leaves undetected.
 
 ## The kind of file
 

@@ -14,6 +14,20 @@ A connection that keeps the order across shards sends one write at a time. With 
 
 The first limit on a reply was the spool's 64 MiB. The test of limits showed that an `MGET` of 1,002 large values then made 84 MB of garbage before it was refused. The limit now grows with the number of keys.
 
+## In a numbered database
+
+There every command is promised to be atomic, and parts broke that in silence: beside a writer that set the first and the last key together, an `MGET` could show them apart.
+
+| Design | Verdict |
+|---|---|
+| Refuse more than 1,000 keys | django-redis sends all of a `get_many` or a `delete_many` in one command, and keyv takes a refusal for "all absent". Some thousand keys are usual. |
+| Read in parts, and check afterwards that no row has changed | It has no limit, but fails on a busy cache, and cannot help a `DEL`. Not built. |
+| **One request of up to 10,000 keys, and a refusal past that** | A read is one `Get`, which a script's read could already be. A `DEL` is one write with two commands for the engine, which a worker evaluates. |
+
+On four busy cores, with four nodes and values of 200 bytes, an `MGET` of 10,000 keys took 49 to 62 ms through a gateway, and a `DEL` 61 to 94 ms, the client's own time included.
+Another client's `INCR` in that database waited for at most 15 to 35 ms and 27 to 62 ms. That grows with the keys, so the limit is not 100,000, which would hold up a shard for about half a second.
+It costs something too: values of over 4 MiB together are now refused there, as they are for fewer keys. Clearing a cache is not affected, since django-redis sends `FLUSHDB`, and keyv deletes each page of a `SCAN`.
+
 ## Measured
 
 Four nodes of 256 MiB, a gateway and the clients shared two cores. The values had 200 bytes, and another client sent a `GET` and an `INCR` meanwhile. These are single runs, through the gateway and at a node.

@@ -61,7 +61,7 @@ The simulator's guard, `TestS10BusyMembersOfALargeGroupFailOverInOneSwap`, meets
 
 ## Why repeats, and not a message for cohorts
 
-A message that lists shards would need its own state and rules at both ends, beside those that feature level 4 still needs. A [repeat](../docs/wire.md#repeats) is decoded into the very message that it stands for, in the same place of the frame.
+A message that lists shards would need its own state and rules at both ends, beside those that feature level 4 still needs. A [repeat](../internal/wire/doc.go) is decoded into the very message that it stands for, in the same place of the frame.
 So the protocol and its argument are unchanged, and five kinds of message gain from one piece of code. Each shard still handles its own copy, which for an answer is one lookup and one comparison.
 Gathering the shards at the end of a frame was rejected, since a config must stay ahead of the entries that follow it.
 

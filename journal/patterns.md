@@ -24,3 +24,11 @@ The listeners of a node that does not answer may be between two nodes, so the fi
 
 The plan was to log an event with each change, behind a setting. But an entry without an outcome is already known to be an expiry, so whoever reads the log can make the messages. That needs no setting, and costs nothing without a subscriber.
 Other events would need the command's name in the log, and are left out.
+
+## Many slow patterns
+
+A hub matches under its lock, and only each single pattern had a limit. So one client's 1,000 patterns just below that held up every message for 96 ms, and other subscribers fell 8 s behind.
+Now a pattern whose literal start does not fit is skipped, and the steps of the others are added up for each subscriber. One that passes 262,144 on one name is ended, as a slow reader is. That message takes 3 ms, and the most that a subscriber can keep costs 1.4 ms for each.
+
+A refusal at `PSUBSCRIBE` would have to assume the longest name, and so would turn away a few dozen harmless patterns such as `*:order:*`. A limit for a whole shard would let one long name end many small subscribers.
+So many connections with a few slow patterns each can still add up, to the 1,024 patterns that a server has in one shard.

@@ -50,3 +50,15 @@ They assumed 5,000 reads a second from each app server, so that a 3 ms frame hol
 and a gateway only moves that cost. Fewer and busier clients would gain more, and were not measured.
 
 A separate process on each machine that passes frames on to its nodes was not built. It would have the large node's packets from clients, the small nodes' trees, and one more hop.
+
+## Busy cores
+
+Run one node on each machine, and put thin clients behind gateways. These are the busy cores of whole machines, the clients' included, at four times the slice's rates with a crowd of 2,000.
+Each row is one run on 66 servers in six regions.
+
+| Nodes | Clients connect | Servers | Gateways | Clients | All |
+|---|---|---|---|---|---|
+| Four on a machine | Directly | 90 | | 36 | 126 |
+| Four on a machine | Through gateways | 70 | 22 | 34 | 126 |
+| One on a machine | Directly | 69 | | 34 | 104 |
+| One on a machine | Through gateways | 46 | 20 | 32 | 98 |

@@ -73,4 +73,4 @@ An outage now needs a change of the sync set, or 2 s in which a confirmation was
 
 The fourth row's trial changed two constants and the refusal's text, and was dropped. A shorter allowance for the commit's time was built and not run.
 In those two runs, most of the late writes were those of the first five seconds, before the queues had recognised the flood.
-A third, on machines that lost more time to their hosts, [collapsed all the same](rig-runs.md#question-do-seats-stay-for-ten-calm-minutes). So the followers' load is a cause by itself, and it is still open.
+A third, on machines that lost more time to their hosts, [collapsed all the same](rig-runs.md#question-do-seats-stay-for-ten-calm-minutes). So the followers' load is a cause by itself. [They now limit the intake.](followers-limit-the-intake.md)

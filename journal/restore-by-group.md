@@ -69,4 +69,4 @@ The rates count keys and values, until every copy has them.
 | Restore of 150 MB | 14 | 21 | 45 |
 | Restore of 1.5 GB | 13 | 20 | 55 |
 
-[The manual](../docs/backup.md#speed) has later runs on a quiet machine.
+[The manual](figures-of-features.md#backup-and-restore) has later runs on a quiet machine.

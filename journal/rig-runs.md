@@ -417,3 +417,75 @@ From then on, the host of one generator took about half of its time, and it ran 
 
 In the flood, all eight machines of the members' two regions were 95 to 100% busy, and one lost half of its time to its host. So the false outages were one cause of such collapses, and not the only one.
 A primary still takes what it can bear itself, and slows down only when most of its followers lag. The one trial of a lower threshold ran before the false outages were fixed, so it should be repeated.
+
+## Question: what delays a gap's writes, and what fills the machines in a flood?
+
+One machine has neither the packets' cost nor real TCP over long, lossy paths. So this run samples the long connections' windows ten times a second through a failover, and profiles every node then and in a flood.
+
+### The run
+
+Build f1b2a065, with the primary's machine 88% busy. None of 51 million answers was wrong. The samples of the windows failed, through a mistake in my filter.
+
+A paused secondary cost a gap of 2.0 s and a dead primary 1.8 s. Excess lag p99 over 14 s was 230 and 155 ms, against 97 in calm. I concluded from those that TCP's windows did not matter, which was wrong: real delay on one machine later showed a reserve lane's burst taking five round trips.
+
+The flood collapsed again, with 95% of reads served and 64% of the confirmed writes in time. The primary confirmed 29,000 writes in two of its first five seconds, and the followers of the two European regions could bear about 9,000.
+On those followers the feed held the node's lock for half of the time, but got only 4% of a core, since readers took the processor from it.
+
+## Question: do the three rows hold with those causes removed?
+
+A primary now takes no more than its followers can apply, long links start with large windows, and the control store elects at once after a loss of power. The faults and the flood each get a new cluster, so that neither meets what the other has left.
+
+### The run
+
+Build 2289f121. None of 125 million answers was wrong, and no snapshot was sent.
+
+| Event | Result |
+|---|---|
+| Everything loses power, three times, with the primary's machine only 76% busy | Writes were back 4 to 5 s after the restart. 99% of reads and writes were in time from 12.6, 11.1 and 11.2 s. |
+| The far secondary's machine pauses | A gap of 1.5 s, but excess lag p99 of 614 ms against 70 in calm, and 0.6% of one second's reads were late. Of its region's other three machines, one lost 42% of its time to its host, and two were then 95% busy. |
+| 100,200 writes a second, with the primary's machine 88% busy | Five generators had every read served, and 98.7% of their confirmed writes in time. No role changed. |
+| The primary's machine loses power, 32 s after that | A gap of 2.0 s, and 496 writes were shed. |
+
+The sixth generator lost over half of its time to its host from before the flood, and ran up to 51 s late. So the last two rows pass nothing.
+They did show two faults of the new limit. It fell below the usual load for 11 s, which it had not yet learned, and it outlasted the flood.
+
+## Question: does the first gate hold with those fixed?
+
+The limit now ends once it is no longer filled, and a recruit is fed during the end of the patience with a silent member. Two recorders check the answers.
+
+### The run
+
+Build bea121b6, with the primary's machine 82 to 91% busy. None of 147 million answers was wrong, two recorders' 423,746 operations passed every check of safety, and no snapshot was sent. Every generator kept its schedule.
+
+| Target | Measured | |
+|---|---|---|
+| After a loss of all power, writes within 10 s, and 99% in time from 15 s | Every shard was back after 6 to 8 s. 99% of writes were in time from 8.7, 10.5 and 11.5 s, and of reads from 12.7, 12.5 and 9.5 s. | Met |
+| A paused secondary: a gap of at most 2 s, every read served, and lag p99 within 100 ms of calm | 1.3 s; all; 245 ms against 132 | The lag is missed by 13 ms |
+| A dead primary: the same | 2.6 s; 99.996% in the worst second; 141 ms | The gap is missed |
+| In a flood, 90% in time, refusals within a second, no change of role, calm after 3 s | 87%; from the eighth second; none; 1 s. Every second had 99.998% of its reads served. | The first two are missed |
+
+**The dead primary's gap** had three parts. Its successor waited about 1.05 s, since a machine that is 91% busy earns slack. The swap took 0.2 s. The last shard of the furthest region then needed 1.3 s more, while the new primary worked off 6,000 writes.
+**The flood's miss is all in its first twelve seconds.** 31,000 of the first second's writes were kept and confirmed late. The previous run had had a quicker test for floods, and a better start, but that test shed ordinary backlogs and was removed.
+One recorder's session had no write confirmed for the whole flood. The seats had moved during the preload, and the planner put them back in the calm.
+
+## Question: what does the finished build do?
+
+Lateness must now last before it limits the intake, which reacts later to a real flood, and a calm member waits longer for a swamped one. Neither has met separate machines. Each failover also has only one figure so far, so both run twice.
+
+### The run
+
+Build c971d794, with one cluster for all events. The primary's machine was 88% busy in calm, and a tenth of the servers lost over 29% of their time to their hosts.
+None of 174 million answers was wrong, two recorders' 500,199 operations passed every check of safety, and no snapshot was sent.
+
+| Event | Measured |
+|---|---|
+| 100,200 writes a second | 9,350 a second were confirmed, 94.5% of them in time, and 99.9999% of reads were served. Refusals took up to 2.4 s at p99 in the first two seconds, and under a second from then on. No role changed, and all was calm 1 s after. |
+| The primary's machine loses power, twice | Gaps of 2.3 and 2.2 s. No read failed. Excess lag p99 was 125 ms against 76 before, and 215 against 111. |
+| Everything loses power, twice | Every shard was back after about 10 s. 99% of reads were in time from 14.5 and 11.6 s, and of writes from 18.5 and 17.6 s. |
+
+The two pauses missed their aim, since the planner had moved the far secondary off that machine, which was contended. They hit only followers, and that region's writes stopped for 1.4 and 1.7 s.
+The losses of all power came after the second failover, so the primary was on a machine that was 93% busy in calm and lost 30% of its time to its host.
+The recorders, which write little, once had no write confirmed on one shard for 32 s of the flood. That was not traced. The generators' longest gap was 1.9 s.
+
+**The first gate is not passed, so no larger run followed.** Floods no longer break reads, and a loss of all power met its target in two runs of three. A dead primary's gap was 2.04 to 2.6 s in the last four trials, and a steep flood's first refusals are late.
+A gap of 2 s leaves no room on these machines: about 1 s passes before a busy primary is given up, and less patience would replace healthy ones. What remains is the new primary's backlog, which it works off with 0.4 of a core.

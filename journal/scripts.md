@@ -68,5 +68,5 @@ The clock by which keys expire has milliseconds. A well-known limiter uses the m
 
 ## A missed target
 
-A limiter on one hot key was to make twice Valkey's durable rate. It makes [about one and a half times](../docs/scripts.md#speed). On a busy machine it had seemed to be twice.
+A limiter on one hot key was to make twice Valkey's durable rate. It makes [about one and a half times](figures-of-features.md#scripts). On a busy machine it had seemed to be twice.
 There the interpreter took about 10 µs of a call, and a plain `INCR` through the same gateway was only a third faster. The quiet machine has not been profiled.

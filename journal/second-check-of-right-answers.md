@@ -8,7 +8,7 @@ Each fix since `6e8a7280` was tried on real processes by a reader who had writte
 |---|---|---|
 | Check-in | A swap that only a dead leader has logged | An epoch is given out twice. [Since fixed](bugs/logged-swap-outlives-its-rival.md). |
 | Check-in | Two members restored from before the store grew | The same. [Fixed since](bugs/old-members-promise-only-each-other.md). |
-| Input of TLS | The node is paused for 0.7 s while asyncio times out | 4 of 7 pipelines undid a later write. [Fixed](bugs/end-of-tls-is-no-hang-up.md) for 16 of 16 pipelines of up to 40 KB. Of 12 longer ones 4 still did, whose hang-up was [queued behind their input](../docs/redis.md#what-libraries-do-to-any-redis). |
+| Input of TLS | The node is paused for 0.7 s while asyncio times out | 4 of 7 pipelines undid a later write. [Fixed](bugs/end-of-tls-is-no-hang-up.md) for 16 of 16 pipelines of up to 40 KB. Of 12 longer ones 4 still did, whose hang-up was [queued behind their input](../docs/libraries.md#what-libraries-do-to-any-redis). |
 | Even draws | A scan removes all but one page in 100 | A quarter of the members were never drawn. [Fixed](even-draws.md), except for many pages of about ten. |
 | Locked bucket | The ban comes before the conditions, and answers are lost | The archiver exited. [Fixed](bugs/locked-bucket-stops-the-archiver.md). |
 

@@ -20,7 +20,7 @@ Channels belong to no database. Renaming them for each database would differ fro
 Release `6e8a7280` refuses a whole list for a line with a fourth field. It would then keep its last list, and miss revocations. A new word for the access has the same effect. So a token with terms is written as a comment, and that release does not know it at all.
 This needs no feature level, and holds after going back. A node of that release answered `NOAUTH` for such tokens, and adopted a revocation in the same file.
 
-The tokens of `cascade init` keep the feeds of tags, so that credentials from it work with either release and with the manual's examples.
+A new token reads no feeds without `--feeds`, since a feed shows values that have since been deleted. The tokens of `cascade init` keep the feeds of tags, so that credentials from it work with either release and with the manual's examples.
 
 ## Shedding the greediest first
 

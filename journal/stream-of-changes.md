@@ -41,5 +41,5 @@ The same path mends a race that no margin could close. The target expires keys b
 | 8 shards whose logs had been trimmed, with an encrypted archive | Without `--archive` the stream ended with its error. With it, the copy equalled an export. |
 | A backlog of 852,710 changes of 200 bytes in 86 shards, with the stream and four nodes on the same two cores of a busy machine, three times | 503,000 to 574,000 changes a second. Each took 1.5 to 1.8 µs of the stream and 1.1 to 1.3 µs of the nodes. |
 
-The figures of a live stream are in [the manual](../docs/changes.md#measured). Its cost to the nodes was lost in their own variation: at the main job's mix, the six turns differed by -7% to +9%, and by +1% on average.
+The figures of a live stream are in [the manual](figures-of-features.md#the-stream-of-changes). Its cost to the nodes was lost in their own variation: at the main job's mix, the six turns differed by -7% to +9%, and by +1% on average.
 By the backlog's 1.2 µs a change, 4,200 changes a second are 0.3% of those nodes' 1.7 cores. In the run on a busy host, the load reached only 45,000 writes a second, and the lag at p99 was 0.33 s. No run had 4,096 shards.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Vouches guard the swaps that follow a restart of the control store ([S10](../docs/recovery.md#s10-witness)). Nothing guarded the configs that the store held at that restart.
+Vouches guard the swaps that follow a restart of the control store ([S10](../docs/protocol.md#s10-witness)). Nothing guarded the configs that the store held at that restart.
 One of them may be a swap that nobody heard of, and whose rival has taken effect: a dead leader had only logged it, or the store was restored twice. Its members [then led beside the rival's](bugs/logged-swap-outlives-its-rival.md).
 
 ## The rule

@@ -1,7 +1,7 @@
 # The tail of lag, and what a write costs each node
 
 **Problem.** The slice's lag p99 was 3 to 5 ms, where Valkey's is 1.3 and the aim is 1.5. Nobody had traced it. The aims for cores are 0.9 of Valkey's, and 0.8 with the crowd.
-**The tail fell to 2.1 to 2.3 ms, and all three aims are still missed.** [The manual](../docs/performance.md#beside-valkey) has the figures. The branch `slice-trials` has the trace and the switches.
+**The tail fell to 2.1 to 2.3 ms, and all three aims are still missed.** [The manual](../docs/performance.md#the-slice) has the figures. The branch `slice-trials` has the trace and the switches.
 
 ## What a write costs
 

@@ -58,7 +58,7 @@ Within one region the rule is as it was, since the gap there is already under a 
 
 ## Not done
 
-- **Saving the intent halfway through the patience** would gain 65 ms, or 140 with a region lost. But every stall of a quarter of a second would then leave an intent, which costs a swap and [can hold a later failover](bugs/k22-proposer-dies-before-its-swap.md).
+- **Saving the intent halfway through the patience** would gain 65 ms, or 140 with a region lost. But every stall of a quarter of a second would then leave an intent, which costs a swap and [can hold a later failover](bugs/k22-proposer-dies-before-its-swap.md). A large group's primary [now does](a-failovers-burst.md).
 - **Lag through a paused secondary is still 170 to 215 ms at p99** in the simulator, where it was 185 to 260, and the target is 150. The paused node's children were not the cause on separate machines: all five had another parent a second before commits resumed.
   But the whole stall's writes commit at once, and they are more than 1% of the samples. Of the writes that were sent in the stall's last second, half were then over 480 ms late. At the measured prices, a machine's three nodes need about 75 ms of a processor for each second of that backlog.
   Committing it gradually would flatter the lag, and make every one of those writes wait longer. So only a shorter stall helps.

@@ -76,4 +76,4 @@ So 1,024 shards met their aim of three times in every run, and 349 missed theirs
 | A promise draws a new debt | It gave one restart too, but each new debt holds Raft's streams for a trip. Two elections of three came a second later, which may have been chance. |
 | Each report reviews its own shard at once | 16,384 shards recovered in 13.2 and 12.7 s, against 14.6 and 15.2, but the cohort split in the run that was read. |
 | The list of jobs no longer searches | It was a tenth of that recovery's profile, and is kept. The time did not fall, since eight waves of 2,048 shards each wait for several beats. |
-| The last leader stands for election first | Not built. etcd has no call for that. A split vote costs 1 to 2 s in about one restart of four. |
+| The last leader stands for election first | [Built later](a-quick-restart.md). A split vote cost 1 to 2 s in about one restart of four. |

@@ -107,3 +107,29 @@ The build is 4bf65133, on other machines again. Calm is 50 s with no fault, besi
 The sync set was whole after 6.4, 4.9 and 4.6 s, so the limit is still about 5 s. The last writes are last because [the primary works off the outage's backlog](recovering-under-load.md) with half a core. In the third restart, one generator's host took half of its time.
 
 **Calm is unchanged, and what stands in the way is the primary's machine.** It is 91% busy, of which the primary itself is a fifth, and three threads wait for its two cores at any moment.
+
+## With a limit on intake, and a quicker restart
+
+The build is c971d794, on other machines again, whose hosts took more. Calm is 63 s with no fault. One generator ran late for part of it, which is in the reads' and writes' slowest 1%.
+
+| Request, in calm | Typical | Slowest 1% | The limit, counted as above |
+|---|---|---|---|
+| A read | 7.6 ms | 285 ms | 4.4 and 56 ms |
+| Excess lag | 10 ms | 98 ms | The same |
+| A write, beyond the round trips of its regions | 51 ms | 336 ms | About 10 ms typically |
+
+| Share of a machine's two cores, in calm | Nodes' own code | Their system calls | The network's tunnels | Taken by the host | Idle | Threads of nodes that wait for a core |
+|---|---|---|---|---|---|---|
+| The median server | 18% | 10% | 15% | 10% | 35% | 1.1 |
+| The 90th percentile, of each column by itself | 22% | 12% | 20% | 29% | | 2.1 |
+| The primary's | 27% | 13% | 21% | 12% | 11% | 3.2 |
+
+| Seconds after the restart from a loss of all power | Half | 90% | 99% |
+|---|---|---|---|
+| Reads are served within a second, in the run of bea121b6 | 4.7, 4.5, 5.5 | 5.7, 7.5, 7.5 | 12.7, 12.5, 9.5 |
+| Writes are | 6.7, 7.5, 8.5 | 6.7, 8.5, 9.5 | 8.7, 10.5, 11.5 |
+| Reads, in this run | 6.5, 6.6 | 9.5, 8.6 | 14.5, 11.6 |
+| Writes | 15.5, 10.6 | 16.5, 16.6 | 18.5, 17.6 |
+
+A sync set is now whole after about 4 s at best, which is the limit. In this run it took 6 s, and the last writes were last because the primary's host took 16 to 30% of a machine that was 93% busy.
+**Lag is within twice the limit of these machines, and writes are at five times it.** What stands in the way is unchanged: three threads wait for the primary's two cores, and packets cost more than the nodes' own code.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Gives a server that rig.sh has started far less memory than data, and harms its one node.
-# docs/state.md describes a whole run.
+# journal/figures-of-features.md describes a whole run.
 set -euo pipefail
 
 usage() {

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Starts one machine's part of a test cluster that spans many, with TLS and tokens.
-# docs/bench.md describes a whole run.
+# internal/lab/bench/README.md describes a whole run.
 set -euo pipefail
 
 usage() {

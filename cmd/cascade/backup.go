@@ -165,5 +165,8 @@ func (f *backupFlags) keepArchive(cmd *cobra.Command, cluster *backup.Cluster, s
 		go guard.Watch(cmd.Context(), slog.Default())
 		defer web.Serve(listener, web.NewMux(archiver.Unready, archiver.Metrics()...), guard, maxScrapers)()
 	}
-	return "archived every write until the interrupt,", archiver.Run(cmd.Context())
+	if err = archiver.Run(cmd.Context()); err == nil {
+		fmt.Fprintln(cmd.ErrOrStderr(), "stopped, and archived every write until the interrupt")
+	}
+	return "", err
 }

@@ -15,6 +15,7 @@ func TestBackupCommands(t *testing.T) {
 	t.Setenv("CASCADE_ADDR", devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 2}).Addr())
 	const first, second = `{"key":"{u}a","value_base64":"/wA="}` + "\n", `{"key":"{u}b","value":"text"}` + "\n"
 	const seventh = `{"database":7,"key":"{u}a","value":"own"}` + "\n" + `{"database":7,"key":"s","type":"set","members":[{"name":"m"}]}` + "\n"
+	const counts = " add 0 keys, replace 1 and delete 0, and leave 1 as they are.\n"
 	dir := filepath.Join(t.TempDir(), "backup")
 	if err := os.MkdirAll(filepath.Join(dir, "lost+found"), 0o700); err != nil { // As on a new volume.
 		t.Fatal(err)
@@ -36,11 +37,12 @@ func TestBackupCommands(t *testing.T) {
 		{"backup DIR7", "", "", "backed up 2 rows"},
 		{"put --database 7 {u}a changed", "", "", ""},
 		{"put --database 8 {u}a other", "", "", ""},
-		{"restore --database 7 DIR7", "", "", "restored database 7"},
+		{"restore --database 7 --dry-run DIR7", "", "replace {u}a\nThis would" + counts, "changed nothing"},
+		{"restore --database 7 DIR7", "", "replace {u}a\nThis will" + counts, "restored database 7"},
 		{"get --database 7 {u}a", "", "own", ""},
 		{"del --database 7 {u}a", "", "", ""},
 		{"del --database 7 s", "", "", ""},
-		{"restore DIR7", "", "", "already has data"},
+		{"restore DIR7", "", "", `already has data, such as the key "{u}a" in database 8,`},
 		{"del --database 8 {u}a", "", "", ""},
 		{"restore DIR7", "", "", "restored 2 rows"},
 		{"export", "", strings.Join(slices.Sorted(strings.Lines(seventh)), ""), "exported 2 rows"},

@@ -80,7 +80,7 @@ func (f *clusterFlag) withBulk(job func(*cobra.Command, *backup.Cluster, []strin
 		if errors.Is(err, context.Canceled) && cmd.Context().Err() != nil {
 			return errors.New(strings.ReplaceAll(err.Error(), context.Canceled.Error(), "interrupted"))
 		}
-		if err == nil {
+		if err == nil && did != "" { // The archiver's time would read as that of its stop.
 			fmt.Fprintf(cmd.ErrOrStderr(), "%s in %.1f s\n", did, time.Since(began).Seconds())
 		}
 		return err

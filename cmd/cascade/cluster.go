@@ -48,8 +48,8 @@ func (f *clusterFlag) explain(err error) error {
 	case !errors.Is(err, cascade.ErrUnavailable):
 		return err
 	case errors.Is(err, context.DeadlineExceeded):
-		return fmt.Errorf("%w\nA node answers only once it has been placed, and a new cluster places none until all of its --nodes have started. "+
-			"Start the rest, and check the control store", err)
+		return fmt.Errorf("UNAVAILABLE no node answered. In a new cluster none does until it has been founded and all of its --nodes have started. "+
+			"Start the rest, and check the control store.\n%w", err)
 	case f.seeds() == defaultSeeds:
 		return fmt.Errorf("%w\nStart a cluster with \"cascade dev\", or name a running node with --addr or CASCADE_ADDR", err)
 	}

@@ -50,6 +50,8 @@ which limit what a stolen key can pose as, or else --any-host.`,
 	master := masterFlag(cmd)
 	var reach auth.Reach
 	reachFlags(cmd, &reach)
+	// With --any-host a cluster needs no lists of hosts, and gains no speed. It is off because a stolen key can then pose
+	// as any host. Turn it on for a trial. See journal/bugs/keys-without-hosts.md.
 	anyHost := cmd.Flags().Bool("any-host", false, "let the keys of nodes and gateways sign for any host, as for a trial")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *anyHost == reach.Limited() {

@@ -22,7 +22,7 @@ func TestMistakesAreExplained(t *testing.T) {
 		"get k --addr 127.0.0.1":                  `"127.0.0.1" is not HOST:PORT`,
 		"status --addr http://[::1]:1":            "is not HOST:PORT",
 		"status --addr " + silent.Addr().String(): "--listen port",
-		"top --addr " + silent.Addr().String():    "until all of its --nodes have started",
+		"top --addr " + silent.Addr().String():    "all of its --nodes have started. Start the rest, and check the control store.\nUNAVAILABLE cannot reach",
 	} {
 		root := newRootCommand()
 		root.SetArgs(strings.Fields(line))

@@ -23,8 +23,7 @@ func newNodeCommand() *cobra.Command {
 A node whose folder is empty or old catches up from the others.
 
 SIGINT or SIGTERM makes it hand over its roles and stop, within about two seconds.
-Slow Redis commands that are under way can add up to eight more, and a client
-that is still reading the replies to a pipeline with writes another twenty.`,
+It first answers the Redis commands that it has taken, so a stop can take up to eight.`,
 		Example: `  cascade node --id a1 --region eu-west --dir /var/lib/cascade --control 10.0.0.1:7000 \
       --listen 10.0.0.7:7016 --resp 10.0.0.7:7017 --http 10.0.0.7:7018 --credentials /etc/cascade/node`,
 		Args: cobra.NoArgs,

@@ -138,11 +138,17 @@ func (f *restoreFlags) restoreTag(cmd *cobra.Command, cluster *backup.Cluster, f
 		return len(keys)
 	}
 	added, replaced, deleted := list("add", plan.Added), list("replace", plan.Replaced), list("delete", plan.Deleted)
-	fmt.Fprintf(cmd.OutOrStdout(), "This would add %d keys, replace %d and delete %d, and leave %d as they are.\n", added, replaced, deleted, plan.Unchanged)
+	input, isFile := cmd.InOrStdin().(*os.File)
+	asks := isFile && !f.yes && term.IsTerminal(int(input.Fd()))
+	mood := "will"
+	if asks || f.dryRun {
+		mood = "would"
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "This %s add %d keys, replace %d and delete %d, and leave %d as they are.\n", mood, added, replaced, deleted, plan.Unchanged)
 	if f.dryRun || added+replaced+deleted == 0 {
 		return "changed nothing", nil
 	}
-	if input, ok := cmd.InOrStdin().(*os.File); ok && !f.yes && term.IsTerminal(int(input.Fd())) && !confirm(cmd) {
+	if asks && !confirm(cmd) {
 		return "", errors.New("nothing was changed")
 	}
 	if err := plan.Apply(cmd.Context()); err != nil {

@@ -22,6 +22,8 @@ func (f *termsFlags) add(cmd *cobra.Command) {
 	flags.Var(&f.database, "database", "confine it to the database with this `number`, in which its connections start")
 	flags.StringVar(&f.prefix, "prefix", "", "confine it to the keys and channels that start with this `text`")
 	flags.StringVar(&f.channels, "channels", "", "give a confined token the channels that start with this `text` instead")
+	// With --feeds a token can follow changes. It is off because a feed shows values that have since been deleted.
+	// Turn it on for a service that watches keys or copies a cluster. See journal/services-apart.md.
 	flags.BoolVar(&f.feeds, "feeds", false, "let it read feeds, which show deleted values; unless it is confined, also all changes and rows")
 	flags.IntVar(&f.writes, "writes-per-second", 0, "let it write this `many` keys a second at each server (default: no limit)")
 }

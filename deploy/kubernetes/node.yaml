@@ -99,7 +99,7 @@ spec:
             - {name: spool, mountPath: /tmp}
             - {name: credentials, mountPath: /etc/cascade, readOnly: true}
       volumes:
-        - {name: note, emptyDir: {medium: Memory, sizeLimit: 16Mi}} # It outlives a killed container. See docs/storage.md.
+        - {name: note, emptyDir: {medium: Memory, sizeLimit: 16Mi}} # It outlives a killed container. See docs/recovery.md.
         - {name: spool, emptyDir: {}} # For backups and imports that are run in the pod.
         - {name: credentials, secret: {secretName: cascade-node}}
   volumeClaimTemplates:

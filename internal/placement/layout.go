@@ -1,5 +1,3 @@
-// Package placement decides where copies live and how the tree is shaped. It is
-// pure: no I/O, clock or goroutine.
 package placement
 
 import (

@@ -26,8 +26,9 @@ type Spec struct {
 	Nodes     int `json:"nodes"`     // How many to wait for before the first plan.
 	Followers int `json:"followers"` // For each shard, beside its three members.
 	Fanout    int `json:"fanout"`
-	// SyncSets is the number of sync sets in a group. With one, a single fsync
-	// and a single stream of frames serve all of the group's shards.
+	// SyncSets is the number of sync sets in a group. Three raised a group's peak of writes by 9% to 52%. The default is
+	// one, since a single fsync and a single stream of frames then serve all of the group's shards. Raise it where
+	// a primary's lock limits the writes. See journal/applying-beside-the-steps.md.
 	SyncSets int `json:"sync_sets"`
 	// LocalSync keeps each sync set in one region. With six regions, that took a write's median from 67 ms
 	// to 3 (docs/performance.md). It is off because a lost region then loses confirmed writes. Turn it on

@@ -108,6 +108,8 @@ func (o Op) Adds() bool {
 	switch o.Kind {
 	case OpDelete, OpDeleteTag, OpCheck, OpRead:
 		return false
+	case OpCommand:
+		return string(Command(o.Value).Name()) != "del"
 	}
 	return true
 }

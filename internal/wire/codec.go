@@ -1,5 +1,3 @@
-// Package wire defines what nodes and clients say to each other, and how it is
-// encoded. A frame holds any number of messages; package link carries frames.
 package wire
 
 import (

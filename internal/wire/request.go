@@ -139,7 +139,7 @@ func (r *Request) walk(c *codec) {
 	}
 	switch r.Verb {
 	case Get, Cut, Trace:
-		list(c, &r.Keys, shard.MaxBatchKeys)
+		list(c, &r.Keys, r.mostKeys(queries))
 		for i := range r.Keys {
 			c.bytes(&r.Keys[i])
 		}

@@ -4,7 +4,7 @@ Status: fixed.
 
 **Found by** CI, on a host that answered a seventh of the usual writes. `TestFloodThroughRESP` counted 16 takeovers, 57 s into its floods, with the reason "the primary asked for it".
 
-**Cause.** The test floods one primary for at least 45 s without a break, and allowed no takeover. But [a primary that is busy for 40 s](../../docs/failures.md#starved-machines) while a secondary is not must hand over.
+**Cause.** The test floods one primary for at least 45 s without a break, and allowed no takeover. But [a primary that is busy for 40 s](../../docs/failures.md) while a secondary is not must hand over.
 On a quick host the floods never make it 50 ms late, so the two did not meet.
 
 No log said which rule had asked, so the cause of that run is inferred. With the primary on two processors, of which bursts took 73%, the rates were those of the failed run.

@@ -6,7 +6,7 @@ This is what is left of [a wider loss](left-folders-vouch-for-a-restored-store.m
 
 **How it shows.** The control store is saved, and two followers then run from other folders on other machines, while their first machines stay up. Two members die, and the third seats those followers and confirms a write.
 It dies too, the store is restored, and the followers start from their first folders. The two old members go on without the write.
-The other folders need not be on other machines, if their runs [cannot reach the first notes](../../docs/storage.md#the-note-in-shared-memory), as in other containers or as another user, or begin while the first processes still exist.
+The other folders need not be on other machines, if their runs [cannot reach the first notes](../../docs/recovery.md#after-a-loss-of-power), as in other containers or as another user, or begin while the first processes still exist.
 The argument below covers runs that share no memory. For the other forms on one machine, see [what was weighed](other-note-place.md).
 
 **No rule closes it.** These two runs must both go on, and they share no disk and no memory.

@@ -17,6 +17,6 @@ I first let `--accept-loss` imply the statement. But an operator who knows of a 
 
 **Cost.** A rebuild after a loss of power takes one more flag. With `--accept-loss` alone, every such shard starts a new generation, and its copies are installed afresh.
 
-When `x` returns, its copy is of another history, so its writes are [saved first](../../docs/storage.md#overwritten-writes).
+When `x` returns, its copy is of another history, so its writes are [saved first](../../docs/recovery.md#overwritten-writes).
 
 **Test.** `TestAMemberThatNobodyHasHeardOfIsAskedAbout`, and `TestTheStoreIsRebuiltAfterEveryNodeRestarts` on real processes.

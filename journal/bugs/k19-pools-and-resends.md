@@ -1,6 +1,6 @@
 # A `READONLY` pool over several nodes goes backwards, and a resent `INCR` counts twice
 
-Status: a limit, since the library does the same to Valkey. The [manual](../../docs/redis.md#what-libraries-do-to-any-redis) states it.
+Status: a limit, since the library does the same to Valkey. The [manual](../../docs/libraries.md#what-libraries-do-to-any-redis) states it.
 
 The manual admits both. What a node can know is now covered: a cluster client's reads are linearizable, a token covers its connection's promise, and nothing starts for a connection that is known to be gone.
 

@@ -7,7 +7,7 @@ A review of the store's limits found that a member had none of a node's protecti
 etcd allocates its log ahead, but its database is a sparse file. On a small file system that another file had filled, a member exited at its second write. It now holds 16 MiB beyond the database's end, and warns when it
 cannot renew that. In the same trial it then took 4,994 writes of 1 KB. That costs 16 MiB of disk, and works only on Linux.
 
-etcd also makes a new file for a snapshot after every 5,000 changes, and for each 64 MB of log. When a write fails for want of room, the member now runs its program anew in the same process, waits until 78 MiB are free, and takes its place again.
+etcd also makes a new file for a snapshot after every 1,000 changes, and for each 64 MB of log. When a write fails for want of room, the member now runs its program anew in the same process, waits until 78 MiB are free, and takes its place again.
 
 | Option | Verdict |
 |---|---|

@@ -26,4 +26,8 @@ A shorter wait for a busy member was tried against the late failover. It does no
 
 So no wait meets the bound. A successor needs a step to propose, one to take over and one to commit, and three steps of 3.5 s are over 10 s.
 
+A calm recruit used to wait only its slack for a swamped primary, about 2 s, and so deposed one that had just taken over. The second failover then needed the same slow nodes again.
+It now waits as long as a busy member would. Of 1,500 runs of `TestAFailoverAmongSwampedMembersTakesOneWaitAndAFewSteps` with steps of 3.5 s, six took longer than its 20 s before, and three still do: seeds 79, 380 and 439 of the deaf primary.
+The price is that a swamped primary which really has failed is replaced after up to 5 s.
+
 `TestP5HoldsAmongMembersWhoseStepsTakeSeconds` shows the late failover under 46 seeds of 60, and is expected to fail.

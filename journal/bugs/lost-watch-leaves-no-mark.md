@@ -1,6 +1,6 @@
 # A transaction can still run without the `WATCH` that its client lost
 
-Status: a limit, since the library does the same to Valkey. The [manual](../../docs/redis.md#what-libraries-do-to-any-redis) states it.
+Status: a limit, since the library does the same to Valkey. The [manual](../../docs/libraries.md#what-libraries-do-to-any-redis) states it.
 
 **Found by** the tester of known bugs, as the rest of [the bug with ioredis](exec-runs-unguarded-after-reconnect.md).
 

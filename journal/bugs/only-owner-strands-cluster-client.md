@@ -1,6 +1,6 @@
 # redis-py cannot outlive its only owner
 
-Status: a limit, since redis-py keeps only the addresses in its map, which now always names [one master](../one-master.md). The [manual](../../docs/redis-cluster.md#when-its-server-dies) says what to set. The rest of this page is about the owners of earlier releases.
+Status: a limit, since redis-py keeps only the addresses in its map, which now always names [one master](../one-master.md). The [manual](../../docs/libraries.md#redis-cluster-clients) says what to set. The rest of this page is about the owners of earlier releases.
 
 **Found by** the review of the manual, which admitted it.
 

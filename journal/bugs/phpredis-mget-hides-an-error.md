@@ -1,6 +1,6 @@
 # The `mget` of phpredis returns `false` in an outage, and throws nothing
 
-Status: a limit, since the library does the same to Valkey. The [manual](../../docs/redis.md#what-libraries-do-to-any-redis) states it.
+Status: a limit, since the library does the same to Valkey. The [manual](../../docs/libraries.md#what-libraries-do-to-any-redis) states it.
 
 **Found** with [that library's other mistakes](phpredis-takes-unknown-for-failure.md).
 

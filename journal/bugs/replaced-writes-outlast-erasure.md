@@ -1,6 +1,6 @@
 # The writes of a replaced history outlast `--erase-within`
 
-Status: a limit, [stated for erasure](../../docs/storage.md#deleting-for-good). Those files are the only record of confirmed writes, and `cascade status` names them.
+Status: a limit, [stated for erasure](../../docs/capacity.md#deleting-for-good). Those files are the only record of confirmed writes, and `cascade status` names them.
 
 It is what remains of [a wider bug](overwritten-files-outlast-erasure.md). A value in a `conflict-` or `abandoned-` file stays after its key is deleted, until the operator removes the file. `cascade status` warns of it.
 

@@ -18,6 +18,6 @@ One rule would save the test's run. It lets an excused node become a member only
 
 **How narrow it is.** Before such a node becomes a member or a witness, the proposer waits for up to 1 s until every follower among the witnesses has saved its intent. A group of ten or more waits for one more than a recovery can do without. Any one of those that is not restored makes the recovery wait, and so does any node that has seen the later epoch. A wait with no limit would stop failovers beside a dead follower, and would not help if that one is restored too.
 
-When the returned node comes back, it holds another history, and [saves its log](../../docs/storage.md#overwritten-writes) before that is replaced.
+When the returned node comes back, it holds another history, and [saves its log](../../docs/recovery.md#overwritten-writes) before that is replaced.
 
 **Tests.** `TestARollbackPastTheReturnOfAnExcusedNodeLosesItsWrites` shows the loss. `TestS10TheFollowersAreToldBeforeAnExcusedNodeJoins` shows that followers which were not restored prevent it.

@@ -1,6 +1,6 @@
 # A cluster client that only writes waits for a machine without power
 
-Status: a limit, since a client with no timeout waits for any silent server. It now has only [one master](../one-master.md). The [manual](../../docs/redis-cluster.md#when-its-server-dies) says what to set. The rest of this page is about the owners of earlier releases.
+Status: a limit, since a client with no timeout waits for any silent server. It now has only [one master](../one-master.md). The [manual](../../docs/libraries.md#redis-cluster-clients) says what to set. The rest of this page is about the owners of earlier releases.
 
 The tester of client libraries killed an owner and dropped its packets. ioredis and node-redis on their defaults could not write its keys 70 s later.
 

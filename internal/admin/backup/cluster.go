@@ -1,9 +1,3 @@
-// Package backup moves whole data sets out of and into a running cluster.
-//
-// Rows leave through readShard, which takes one shard at one position, and enter
-// through load. Both sides speak JSON Lines: a backup is an export of each shard,
-// compressed, with a manifest, and a restore is an import of those files. An archive
-// adds each shard's log to such files, and a restore folds that into their rows.
 package backup
 
 import (

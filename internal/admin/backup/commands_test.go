@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"os/exec"
@@ -57,10 +58,16 @@ func (o operator) refuses(words, verb string, cluster *devcluster.Cluster, flags
 func (o operator) follow(cluster *devcluster.Cluster, flags ...string) *exec.Cmd {
 	o.t.Helper()
 	cmd := o.command("backup", cluster, append(flags, "--follow")...)
-	cmd.Stderr = o.t.Output()
+	var said strings.Builder
+	cmd.Stderr = io.MultiWriter(o.t.Output(), &said)
 	out, err := cmd.StdoutPipe()
 	must(o.t, errors.Join(err, cmd.Start()))
-	o.t.Cleanup(func() { _ = cmd.Wait() })
+	o.t.Cleanup(func() {
+		_ = cmd.Wait()
+		if cmd.ProcessState.Success() && !strings.Contains(said.String(), "archived every write until the interrupt\n") {
+			o.t.Error("the archiver stopped without its closing line")
+		}
+	})
 	defer time.AfterFunc(patience, func() { _ = cmd.Process.Kill() }).Stop()
 	if line, err := bufio.NewReader(out).ReadString('\n'); !strings.HasPrefix(line, "ready") {
 		o.t.Fatalf("the archiver printed %q: %v", line, err)

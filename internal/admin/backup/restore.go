@@ -314,5 +314,6 @@ func (n noRows) add(row item) error {
 	if slices.Contains(n.own, string(row.Key)) {
 		return nil
 	}
-	return fmt.Errorf("the cluster already has data, such as the key %.100q, and no unfinished restore of this backup; restore into a new cluster", row.Key)
+	return fmt.Errorf("the cluster already has data, such as the key %.100q in database %d, and no unfinished restore of this backup; restore into a new cluster",
+		shard.NameOf(row.Key), shard.DatabaseOf(row.Key))
 }

@@ -1,4 +1,3 @@
-// Package depot keeps the files of a backup in a folder or in S3-compatible storage, and can encrypt them.
 package depot
 
 import (

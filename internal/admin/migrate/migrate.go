@@ -1,5 +1,3 @@
-// Package migrate copies the keys of a Redis or Valkey into Cascade: from an RDB file, or from a live
-// server, to which it is a replica. It also copies another Cascade. See journal/import-from-redis.md.
 package migrate
 
 import (

@@ -19,7 +19,10 @@ import (
 type Assurance struct {
 	Sentinels   []Server // Those that watch it.
 	NoSentinels bool
-	IsPrimary   bool // No other server had taken its place before the import.
+	// IsPrimary says that no other server had taken its place before the import, which can then start with no witness.
+	// It is off because a replaced primary looks the same, and its old data would be copied. Turn it on once you have
+	// seen that the programs write to this server. See journal/bugs/import-copies-replaced-primary.md.
+	IsPrimary bool
 }
 
 // witnesses are those who can tell that a primary has not been replaced. It cannot tell that itself once it is cut off.

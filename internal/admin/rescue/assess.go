@@ -1,5 +1,3 @@
-// Package rescue is the operator's way out when a shard has no intact member
-// (S9): it finds the most advanced copy, says what may be lost, and promotes it.
 package rescue
 
 import (

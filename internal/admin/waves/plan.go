@@ -1,4 +1,3 @@
-// Package waves finds hosts that are safe to restart together. See journal/restart-waves.md.
 package waves
 
 import (

@@ -14,8 +14,8 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
-	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
@@ -50,6 +50,7 @@ type checkIn struct {
 	store   types.ID
 	self    voter
 	debts   *debts
+	log     logRank
 	own     voterList     // From its folder, so it may be out of date.
 	changed chan struct{} // Signalled after each answer, and each new address.
 
@@ -62,29 +63,30 @@ type checkIn struct {
 
 // checkIn returns once this member may vote. The commit is nil if the member must record a Restart.
 // The member takes over the debts that come with a commit, and without one it draws its own.
-func (m Member) checkIn(ctx context.Context, config *embed.Config, given *auth.Credentials, own voterList, owed *debts) (*commit, error) {
+func (r *running) checkIn(ctx context.Context, config *embed.Config, own voterList, log *logEnding) (*commit, error) {
+	m, owed := r.Member, r.debts
 	self := voter{Peer: config.AdvertisePeerUrls[0].Host}
-	if len(own.Voters) == 1 && own.Voters[0].Peer == self.Peer {
+	alone := len(own.Voters) == 1 && own.Voters[0].Peer == self.Peer
+	if alone || log == nil {
 		owed.draw()
 		return nil, nil
 	}
-	log, err := m.openRaftLog()
-	if err != nil {
-		owed.draw()
-		return nil, nil //nolint:nilerr // etcd cannot read that log either, and says what to do about it.
-	}
 	self.ID = log.self
 	c := newCheckIn(log.store, self, own, owed)
+	c.log = log.rank()
 	c.learn(listedVoters(config).peers()...)
-	if err = c.run(ctx, m, config, given); err == nil {
-		err = log.abstainThrough(c.latestCommit().Term)
+	err := c.run(ctx, m, config, r.peers)
+	if err == nil {
+		err = m.abstainThrough(c.latestCommit().Term, *log)
 	}
 	if latest := c.latestCommit(); latest.Term > 0 {
 		owed.learn(latest.Debts)
 	} else {
 		owed.draw()
+		r.election.rank, r.election.term, r.election.stands = &c.log, log.state.GetTerm(), !c.outranked()
+		config.InitialElectionTickAdvance = false // Early timers would compete with the member that stands first.
 	}
-	if err = errors.Join(err, log.close()); err != nil || !c.excused() {
+	if err != nil || !c.excused() {
 		return nil, err
 	}
 	m.Logger.Info("the control store ran on without this member, so its restart needs no vouching")
@@ -99,14 +101,11 @@ func newCheckIn(store types.ID, self voter, own voterList, owed *debts) *checkIn
 }
 
 // run asks every address that it knows or learns, and answers the others' check-ins meanwhile.
-func (c *checkIn) run(ctx context.Context, m Member, config *embed.Config, given *auth.Credentials) error {
-	lobby, err := listenInLobby(config, given, c)
-	if err != nil {
-		return fmt.Errorf("%w to start in %s: %w", errEtcdFailed, m.Dir, err)
-	}
-	defer lobby.close()
-	lobby.client.Timeout += commitPatience
-	lobby.header = http.Header{storeHeader: {c.store.String()}, peerHeader: {config.AdvertisePeerUrls[0].String()}, debtHeader: {string(c.debts.own)}}
+func (c *checkIn) run(ctx context.Context, m Member, config *embed.Config, port *peerPort) error {
+	port.answerWith(c)
+	defer port.answerWith(nil) // So no promise follows the check-in's verdict.
+	client := port.client.patientFor(commitPatience)
+	client.header = http.Header{storeHeader: {c.store.String()}, peerHeader: {config.AdvertisePeerUrls[0].String()}, debtHeader: {string(c.debts.own)}}
 
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -126,7 +125,7 @@ func (c *checkIn) run(ctx context.Context, m Member, config *embed.Config, given
 		for peer := range silent {
 			if !asked[peer] {
 				asked[peer] = true
-				asking.Go(func() { c.ask(ctx, lobby.lobbyClient, peer) })
+				asking.Go(func() { c.ask(ctx, client, peer) })
 			}
 		}
 		select {
@@ -209,7 +208,28 @@ func (c *checkIn) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	c.promised = true
 	c.mu.Unlock()
 	signal(c.changed)
-	checkInAnswer{Member: c.self.ID, List: c.own}.send(w)
+	checkInAnswer{Member: c.self.ID, List: c.own, Log: &c.log}.send(w)
+}
+
+// defers leaves a stream for Raft's messages to etcd, so that its reader need not dial again.
+func (c *checkIn) defers(request *http.Request) bool {
+	stream := request.Header.Get(storeHeader) == c.store.String() && strings.HasPrefix(request.URL.Path, rafthttp.RaftStreamPrefix)
+	if stream {
+		c.learn(callerOf(request.Header))
+	}
+	return stream
+}
+
+// outranked reports that some member which has answered would refuse this one its vote, or goes first with the same log.
+func (c *checkIn) outranked() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, answer := range c.answers {
+		if answer.Log != nil && answer.Log.outranks(c.log) {
+			return true
+		}
+	}
+	return false
 }
 
 // silent returns the addresses that have not answered, with the reasons.

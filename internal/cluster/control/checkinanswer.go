@@ -19,6 +19,7 @@ type checkInAnswer struct {
 	Member types.ID  `json:"member"`
 	List   voterList `json:"list"`
 	Commit *commit   `json:"commit,omitempty"` // Nil means a promise.
+	Log    *logRank  `json:"log,omitempty"`    // As of its start, if it got no commit then. See firstelection.go.
 }
 
 // commit describes the store just after an entry that it has committed without the caller.
@@ -62,7 +63,7 @@ func (r *running) answerCheckIns(server *etcdserver.EtcdServer, etcd http.Handle
 			signal(r.strangers)
 			return
 		}
-		answer := checkInAnswer{Member: server.MemberID(), Commit: r.commitAnew(request.Context(), server)}
+		answer := checkInAnswer{Member: server.MemberID(), Commit: r.commitAnew(request.Context(), server), Log: r.election.rank}
 		if request.Context().Err() != nil { // A caller that has left needs no promise.
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -111,6 +112,9 @@ func (c *Client) readConfigValues(ctx context.Context, ids []shard.ID) (map[shar
 	defer cancel()
 	return c.readShards(ctx, c.pool.proven().commit, configPrefix, ids)
 }
+
+// SwapPatience is SwapRepeat, or longer while the store answers slowly.
+func (c *Client) SwapPatience() time.Duration { return max(SwapRepeat, c.pool.queueing()) }
 
 // Swap replaces a config with the next one (S1).
 type Swap = shard.Swap

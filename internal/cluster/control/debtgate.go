@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 )
@@ -18,6 +19,8 @@ const (
 	senderHeader = "X-Server-From"
 )
 
+var voteStreamPrefix = rafthttp.RaftStreamPrefix + "/message/"
+
 // debtGate stands in front of etcd's handler of the peer port, and lets no Raft message overtake a debt (debts.go).
 //
 // etcd has no hook for its own calls, but each message passes one member's handler. The sender either
@@ -26,6 +29,7 @@ type debtGate struct {
 	debts  *debts
 	server *etcdserver.EtcdServer
 	client lobbyClient
+	opened func(reader types.ID) // Is told of each stream that can carry votes.
 	etcd   http.Handler
 }
 
@@ -88,9 +92,10 @@ func callerOf(header http.Header) string { return hostOf(strings.Split(header.Ge
 // gatedStream carries this member's Raft messages to the one that has made the request.
 type gatedStream struct {
 	http.ResponseWriter
-	gate    debtGate
-	request *http.Request
-	shared  int // So many of this member's debts does the reader know.
+	gate     debtGate
+	request  *http.Request
+	shared   int // So many of this member's debts does the reader know.
+	accepted bool
 }
 
 func (s *gatedStream) catchUp() error {
@@ -112,4 +117,14 @@ func (s *gatedStream) Write(message []byte) (int, error) {
 	return s.ResponseWriter.Write(message)
 }
 
-func (s *gatedStream) Flush() { s.ResponseWriter.(http.Flusher).Flush() }
+// Flush is first called when etcd has accepted the stream. Of a member's two streams, one carries only entries.
+func (s *gatedStream) Flush() {
+	s.ResponseWriter.(http.Flusher).Flush()
+	if s.accepted {
+		return
+	}
+	s.accepted = true
+	if reader, err := types.IDFromString(s.request.Header.Get(senderHeader)); err == nil && strings.HasPrefix(s.request.URL.Path, voteStreamPrefix) {
+		s.gate.opened(reader)
+	}
+}

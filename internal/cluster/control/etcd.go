@@ -30,9 +30,12 @@ const (
 const (
 	keepRevisions   = "10000"
 	maxRequestBytes = 8 << 20
-	// raftSnapshotEvery bounds the entries that a member keeps in memory, and
-	// replays at start.
-	raftSnapshotEvery = 5000
+	// raftSnapshotEvery bounds the entries that a start decodes before the member serves. A swap of many shards takes
+	// milliseconds. A lower figure would stop a member sooner on a full disk, since each snapshot needs a new file.
+	raftSnapshotEvery = 1000
+	// keptLogFiles is below etcd's default of five, since each start reads all of them twice. Those
+	// that the last snapshot does not cover stay in any case.
+	keptLogFiles = 1
 )
 
 func (m Member) etcdConfig(level zap.AtomicLevel) (*embed.Config, error) {
@@ -59,6 +62,7 @@ func (m Member) etcdConfig(level zap.AtomicLevel) (*embed.Config, error) {
 	}
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModeRevision, keepRevisions
 	c.MaxRequestBytes, c.SnapshotCount, c.EnableGRPCGateway = maxRequestBytes, raftSnapshotEvery, false
+	c.MaxWalFiles = keptLogFiles
 	// etcd would write out each slow request for a warning that nobody sees, just when it has no time to spare.
 	c.WarningApplyDuration, c.WarningUnaryRequestDuration = time.Hour, time.Hour
 	c.GRPCKeepAliveInterval = serverKeepalive

@@ -2,6 +2,7 @@ package control
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +18,9 @@ import (
 // etcd does not sync that rename, and meanwhile stamps the old database with the snapshot's index. After a
 // loss of power it would take the old one for current. If the database has the snapshot already, the log brings back the rest.
 func (m Member) finishInstall() error {
+	if received, err := fs.Glob(os.DirFS(m.data("snap")), "*.snap.db"); err == nil && len(received) == 0 {
+		return nil // This spares a start a pass over the whole log.
+	}
 	quiet := zap.NewNop()
 	logged, err := wal.ValidSnapshotEntries(quiet, m.data("wal"))
 	if err != nil || len(logged) == 0 {

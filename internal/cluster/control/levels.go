@@ -187,6 +187,9 @@ func (s *steward) readyForOldestLevel(ctx context.Context) (bool, error) {
 // HoldLevel keeps the feature level from rising, or lets it rise again. It returns what a program
 // must support by now, which a hold does not undo. That is zero if the store has no layout, as when it has lost its data.
 // It binds the client.
+//
+// A hold keeps the way back to the last release open. It is off because the new level's features and fixes wait for
+// its end. Turn it on before an upgrade that may have to be undone. See journal/feature-level.md.
 func (c *Client) HoldLevel(ctx context.Context, hold bool) (shard.Level, error) {
 	s, err := c.StoreState(ctx)
 	if err == nil && s.Cluster == "" {

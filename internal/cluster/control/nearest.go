@@ -39,10 +39,14 @@ func (p *pool) preferNearest() *endpoint {
 	return best
 }
 
-// passOver prefers another endpoint to one that has not answered in time.
-func (p *pool) passOver(slow, to *endpoint) {
-	if slow != to {
-		slow.passedOverAt.Store(new(time.Now()))
-		p.preferred.CompareAndSwap(slow, to)
+// passOver prefers another endpoint to one that has not answered in time. If the call began before the store's
+// opening, that was chance, so the next call goes to the nearest member again.
+func (p *pool) passOver(slow, to *endpoint, beforeOpening bool) {
+	if slow == to {
+		return
 	}
+	if !beforeOpening {
+		slow.passedOverAt.Store(new(time.Now()))
+	}
+	p.preferred.CompareAndSwap(slow, to)
 }

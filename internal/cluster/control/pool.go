@@ -35,6 +35,7 @@ type pool struct {
 	preferred  atomic.Pointer[endpoint]  // The one that is nearest, connected first, or has answered in its place.
 	answered   atomic.Pointer[endpoint]  // The one that won the last race.
 	answeredAt atomic.Pointer[time.Time] // Nil until one has.
+	took       atomic.Int64              // How long that answer took.
 	strain     atomic.Int32              // Queued calls that have timed out since a quick answer.
 
 	calledAt  atomic.Pointer[time.Time]
@@ -250,10 +251,24 @@ func (p *pool) moreLikelyBusyThanSilent(e *endpoint) bool {
 	return at == nil || p.proven() == e && time.Since(*at) < callTimeout
 }
 
+// queueing returns how long an answer may take now, judging by the one that has just come. It is zero if none has.
+// A store that thousands of nodes call at once answers each late, and every copy of a call would add to that.
+func (p *pool) queueing() time.Duration {
+	if at := p.answeredAt.Load(); at == nil || time.Since(*at) >= callTimeout {
+		return 0
+	}
+	return min(2*time.Duration(p.took.Load()), longestQueueing)
+}
+
+// awaitsOpening reports that no member has answered yet, as during the election that follows a loss of all power.
+// A call that is slow then says nothing about the store's load, or about one member. A fleet's followers, which
+// are frugal, back off all the same.
+func (p *pool) awaitsOpening() bool { return p.answeredAt.Load() == nil && !p.frugal.Load() }
+
 // race sends t to the preferred endpoint, and to one more each time that one
 // fails or hedgeAfter passes. The first answer wins.
-func (p *pool) race(ctx context.Context, t txn, timeout, hedgeAfter time.Duration) (*clientv3.TxnResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout+p.options.extraTime)
+func (p *pool) race(caller context.Context, t txn, timeout, hedgeAfter time.Duration) (*clientv3.TxnResponse, error) {
+	ctx, cancel := context.WithTimeout(caller, timeout+p.options.extraTime)
 	defer cancel()
 	if p.noteCall(); p.frugal.Load() {
 		hedgeAfter = max(hedgeAfter, frugalHedge)
@@ -261,6 +276,7 @@ func (p *pool) race(ctx context.Context, t txn, timeout, hedgeAfter time.Duratio
 	type result struct {
 		from  *endpoint
 		reply *clientv3.TxnResponse
+		took  time.Duration
 		err   error
 	}
 	order := p.from(p.preferNearest())
@@ -271,14 +287,16 @@ func (p *pool) race(ctx context.Context, t txn, timeout, hedgeAfter time.Duratio
 	if len(t.then) >= largeRead && p.moreLikelyBusyThanSilent(first) {
 		pause, growth = max(pause, frugalHedge), 2
 	}
-	began := time.Now()
+	pause = max(pause, min(p.queueing(), timeout/2))
+	began, opening := time.Now(), p.awaitsOpening()
 	for {
 		var hedge <-chan time.Time
 		if sent < count {
 			to := order[sent]
 			go func() {
+				sentAt := time.Now()
 				reply, err := to.commit(ctx, t)
-				results <- result{to, reply, err}
+				results <- result{to, reply, time.Since(sentAt), err}
 			}()
 			sent++
 			hedge, pause = time.After(pause), growth*pause
@@ -288,12 +306,18 @@ func (p *pool) race(ctx context.Context, t txn, timeout, hedgeAfter time.Duratio
 		case r := <-results:
 			if r.err == nil {
 				p.answered.Store(r.from)
-				p.answeredAt.Store(new(time.Now()))
-				p.passOver(first, r.from)
+				p.took.Store(int64(r.took))
+				if p.answeredAt.Swap(new(time.Now())) == nil && opening {
+					p.strain.Store(0)
+				}
+				p.passOver(first, r.from, opening)
 				return r.reply, nil
 			}
+			if errors.Is(caller.Err(), context.Canceled) { // That is no member's fault.
+				return nil, r.err
+			}
 			if failed++; failed == count || ctx.Err() != nil {
-				p.passOver(first, order[1%count])
+				p.passOver(first, order[1%count], opening)
 				return nil, r.err
 			}
 			if failed == count/2+1 && hedgeAfter == hedgeDelay && t.onlyReads() { // An election has failed it, and the rest may be cut off.

@@ -164,3 +164,115 @@ func TestAStockEtcdThatHangsIsNoticedAsSoonAfterAnIdleHour(t *testing.T) {
 		}
 	})
 }
+
+// openingStore answers once it is open.
+type openingStore struct {
+	etcdserverpb.UnimplementedKVServer
+	opensAt time.Time
+}
+
+func (s *openingStore) Txn(ctx context.Context, _ *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
+	select {
+	case <-time.After(max(time.Until(s.opensAt), hedgeDelay/2)):
+		return &etcdserverpb.TxnResponse{}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// nearAndFar returns a pool of two members. The nearer one opens a little later than the other.
+func nearAndFar(t *testing.T, opensIn time.Duration) *pool {
+	near, far := &openingStore{opensAt: time.Now().Add(opensIn + hedgeDelay/2)}, &openingStore{opensAt: time.Now().Add(opensIn)}
+	listeners := map[string]*bufconn.Listener{"near:1": serveStore(t, near), "far:1": serveStore(t, far)}
+	p, err := newPool(Options{Endpoints: []string{"near:1", "far:1"}, Dialer: func(ctx context.Context, addr string) (net.Conn, error) {
+		if time.Sleep(time.Millisecond); addr == "far:1" {
+			time.Sleep(2 * nearerBy)
+		}
+		return listeners[addr].DialContext(ctx)
+	}})
+	must(t, err)
+	t.Cleanup(p.close)
+	return p
+}
+
+func TestCallsReturnToTheNearestMemberOnceTheStoreHasOpened(t *testing.T) {
+	t.Parallel()
+	for _, opensIn := range []time.Duration{callTimeout / 2, 2 * callTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			p := nearAndFar(t, opensIn)
+			for err := errNoAnswer; err != nil; {
+				_, err = p.queue(t.Context(), txn{})
+			}
+			if next := p.preferNearest().addr(); next != "near:1" || !p.mayAwait() {
+				t.Errorf("after an election of %v, calls go to %s, with strain %d", opensIn, next, p.strain.Load())
+			}
+		})
+	}
+}
+
+func TestACallThatItsCallerEndsCountsAgainstNoMember(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		p := nearAndFar(t, 0)
+		_, err := p.commit(t.Context(), txn{})
+		must(t, err)
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(hedgeDelay/4, cancel)
+		if _, err := p.commit(ctx, txn{}); err == nil {
+			t.Fatal("the call outlasted its caller")
+		}
+		if next := p.preferNearest().addr(); next != "near:1" {
+			t.Errorf("calls go to %s", next)
+		}
+	})
+}
+
+// queuedStore answers each call after the same time, and counts them.
+type queuedStore struct {
+	etcdserverpb.UnimplementedKVServer
+	asked atomic.Int32
+}
+
+func (s *queuedStore) Txn(context.Context, *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
+	s.asked.Add(1)
+	time.Sleep(callTimeout + hedgeDelay/2)
+	return &etcdserverpb.TxnResponse{}, nil
+}
+
+func TestAStoreThatHasJustAnsweredSlowlyGetsAsLongForTheNextCall(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		store := new(queuedStore)
+		listener := serveStore(t, store)
+		p, err := newPool(Options{Endpoints: []string{"a:1", "b:1", "c:1"}, Dialer: func(ctx context.Context, _ string) (net.Conn, error) {
+			return listener.DialContext(ctx)
+		}})
+		must(t, err)
+		defer p.close()
+		copies := func() int32 {
+			store.asked.Store(0)
+			_, err := p.await(t.Context(), txn{})
+			must(t, err)
+			return store.asked.Load()
+		}
+		if first, next := copies(), copies(); first != 3 || next != 1 {
+			t.Errorf("the first call went to %d members, and the next to %d", first, next)
+		}
+		if patience := (&Client{pool: p}).SwapPatience(); patience <= SwapRepeat {
+			t.Errorf("a swap would be repeated after %v", patience)
+		}
+		time.Sleep(callTimeout)
+		if later := copies(); later != 3 {
+			t.Errorf("after a pause, a call went to %d members", later)
+		}
+		time.Sleep(2 * callTimeout) // For the copies that have lost.
+	})
+}
+
+func serveStore(t *testing.T, store etcdserverpb.KVServer) *bufconn.Listener {
+	listener, server := bufconn.Listen(1<<16), grpc.NewServer()
+	etcdserverpb.RegisterKVServer(server, store)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	return listener
+}

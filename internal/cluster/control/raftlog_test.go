@@ -29,7 +29,8 @@ func TestALoneMemberRefusesALogThatWasCutShort(t *testing.T) {
 	t.Parallel()
 	m, _, stop := placed(t, 4)
 	stop()
-	must(t, m.checkLogEnd())
+	_, err := m.checkData()
+	must(t, err)
 	cutLogInHalf(t, m)
 	if err := Serve(t.Context(), m); !errors.Is(err, errDamagedDatabase) {
 		t.Errorf("got %v", err)

@@ -101,18 +101,23 @@ func beginRoll(server *etcdserver.EtcdServer) answeredRoll {
 }
 
 // callAhead spares swaps the call until ctx ends, if the members are so far apart that it would double their time.
+// A failed call is repeated soon, since swaps are most likely to follow an election.
 func (r *rollCall) callAhead(ctx context.Context, server *etcdserver.EtcdServer) {
 	quickest := callTimeout
-	for pause := rollEvery; clock.Sleep(ctx, pause) == nil; {
+	for pause := aheadRollEvery; clock.Sleep(ctx, pause) == nil; {
 		next := beginRoll(server)
 		err := r.call(ctx, server)
 		if quickest = min(quickest+time.Millisecond, callTimeout); err == nil { // Creeping upward lets it follow members that move.
 			quickest = min(quickest, time.Since(next.began))
 		}
-		if err != nil || quickest < farRoll {
+		switch {
+		case quickest < farRoll:
 			r.lastAhead.Store(nil)
 			pause = rollEvery
-		} else {
+		case err != nil:
+			r.lastAhead.Store(nil)
+			pause = aheadRollEvery
+		default:
 			r.lastAhead.Store(&next)
 			pause = aheadRollEvery - time.Since(next.began)
 		}

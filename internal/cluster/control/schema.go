@@ -1,6 +1,3 @@
-// Package control is the control store: an etcd that holds each shard's config
-// and the layout, the planner that fills it, and the client that nodes use.
-// Nothing here is on the data path.
 package control
 
 import (

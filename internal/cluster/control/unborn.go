@@ -7,11 +7,14 @@ import (
 	"os"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
 )
 
 // A founding can be cut short anywhere. Such a store has confirmed nothing, so its members found another.
@@ -29,7 +32,7 @@ const (
 
 // progress reads the log. If that is damaged, etcd judges it.
 func (m Member) progress() progress {
-	if logs, _ := fs.Glob(os.DirFS(m.data("wal")), "*.wal"); len(logs) > 1 {
+	if logs, _ := fs.Glob(os.DirFS(m.data("wal")), "*.wal"); len(logs) > 1 || len(logs) == 1 && showsElection(m.data("wal", logs[0])) {
 		return elected
 	}
 	state, err := wal.Verify(zap.NewNop(), m.data("wal"), &walpb.Snapshot{})
@@ -40,6 +43,23 @@ func (m Member) progress() progress {
 		return founded
 	}
 	return blank
+}
+
+// showsElection reads a file of the log only as far as its first election. etcd's own functions read it all, which may take a second.
+func showsElection(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	records := wal.NewDecoder(fileutil.NewFileReader(file))
+	for record := new(walpb.Record); records.Decode(record) == nil; {
+		var state raftpb.HardState
+		if record.GetType() == wal.StateType && proto.Unmarshal(record.GetData(), &state) == nil && state.GetTerm() > 1 {
+			return true
+		}
+	}
+	return false
 }
 
 // awaitFounders returns errHalfFounded if the store can never elect its first leader. It returns nil once it has, or ctx ends.

@@ -8,7 +8,8 @@ import (
 )
 
 // noRestoresAdvice names the setting that ends the waits which guard against restored snapshots.
-const noRestoresAdvice = `If no disk or memory of these machines is ever restored from a snapshot, run "cascade control set --no-snapshot-restores".`
+const noRestoresAdvice = `If no disk or memory of these machines is ever restored from a snapshot, "cascade control set --no-snapshot-restores" ends such waits. ` +
+	`A restore could then lose confirmed writes.`
 
 // examineRecovery names the silent nodes for which a shard that still takes writes would wait after a loss of power.
 func (s *Survey) examineRecovery(f *findings, id shard.ID) {
@@ -22,10 +23,10 @@ func (s *Survey) examineRecovery(f *findings, id shard.ID) {
 	}
 	advice := "Start them. "
 	if s.Layout.MayExcuse() && len(witnesses)-len(silent) >= shard.FullSet {
-		advice = "This ends by itself once they have been silent for a minute. "
+		advice = "Nothing needs doing, since this ends once they have been silent for a minute. "
 	}
 	for _, node := range silent {
-		f.add(finding{Warning, NodeDown, "a recovery from a loss of power would wait for these silent nodes", advice + noRestoresAdvice}, node, id)
+		f.add(finding{Warning, NodeDown, "writes go on, but if every machine lost power now, the recovery would wait for these silent nodes", advice + noRestoresAdvice}, node, id)
 	}
 }
 

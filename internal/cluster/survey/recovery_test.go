@@ -25,8 +25,11 @@ func TestStatusNamesTheNodesThatWouldStopARecovery(t *testing.T) {
 		c.change(s.Layout)
 		var got []shard.NodeID
 		for _, p := range s.Problems() {
-			if strings.Contains(p.What, "loss of power would wait") {
+			if strings.Contains(p.What, "the recovery would wait") {
 				got = append(got, p.Nodes...)
+				if !strings.HasPrefix(p.What, "writes go on") || !strings.Contains(p.Advice, "could then lose confirmed writes") {
+					t.Errorf("%s: %+v hides that the shard serves, or the setting's risk", name, p)
+				}
 			}
 		}
 		if !slices.Equal(got, c.want) {

@@ -62,6 +62,8 @@ type Options struct {
 	ReconnectAt time.Duration `json:"reconnect_at_ns,omitempty"` // When all of the crowd dials again. Zero means never.
 	Ping        []string      `json:"-"`                         // Addresses at which Echo runs.
 	// Pooled is the share of the crowd's requests that skip the hop to a gateway, as pool.go says. Such a crowd makes all the reads.
+	// At 0.99 a read costs the generator under a third. It is off because those requests test no gateway, and wait for
+	// a beat. Turn it on where the generators limit a run of many groups. See journal/pooled-crowd.md.
 	Pooled float64 `json:"pooled,omitempty"`
 
 	Progress    io.Writer         `json:"-"` // May be nil.

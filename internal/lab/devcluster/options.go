@@ -1,5 +1,3 @@
-// Package devcluster runs Cascade's processes on this machine: a whole cluster
-// on loopback for development and tests, or supervised nodes of a larger one.
 package devcluster
 
 import (
@@ -55,7 +53,7 @@ type Options struct {
 	// GatewaysPerRegion is one for "cascade dev". Most tests need none. The folder does not remember it.
 	GatewaysPerRegion int
 	// Faults gives each node a rules file, for Node.SetFaults. It gains only the means to break a node, so it
-	// is off outside tests. Its cost was not measured. See journal/verify.md.
+	// is off. Turn it on for tests and drills. Its cost was not measured. See journal/verify.md.
 	Faults bool
 	// Secure makes credentials in Dir, and requires them from then on. It gains TLS and tokens, for 3 to 10%
 	// more processor time. It is off so that any local client can reach a cluster on loopback with no set-up.

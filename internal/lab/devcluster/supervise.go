@@ -155,6 +155,6 @@ func (p *Process) keepRunning(ctx context.Context, log *slog.Logger) {
 }
 
 // ShortErasureVariable names the environment variable that lets a node take an --erase-within of seconds, so that
-// a test sees purges soon. It is unset outside tests, since the replies to writes outlast such a setting.
+// a test sees purges soon. It is off because the replies to writes outlast such a setting. Set it only in tests.
 // See journal/bugs/short-erasure-keeps-replies.md.
 const ShortErasureVariable = "CASCADE_TEST_SHORT_ERASURE"

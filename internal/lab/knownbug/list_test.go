@@ -13,7 +13,7 @@ import (
 func TestEveryOpenBugHasItsTestAndItsKnownIssue(t *testing.T) {
 	open := withStatus(t, "Status: open")
 	tested := namedIn(t, "*_test.go", `(?:knownbug\.(?:Always|Sometimes)|tellOfBug)\(\w+, "([^"]+)"`)
-	listed := namedIn(t, "README.md", bugLink)
+	listed := namedIn(t, "known-issues.md", bugLink)
 	for _, name := range slices.Concat(open, tested, listed) {
 		o, e, l := slices.Contains(open, name), slices.Contains(tested, name), slices.Contains(listed, name)
 		if !o || !e || !l {

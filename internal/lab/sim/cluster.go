@@ -1,6 +1,3 @@
-// Package sim runs the production protocol of many nodes under one seeded event
-// loop, with a simulated network, disks, clocks, control store and clients. It
-// checks every promise after every step. One seed always gives the same run.
 package sim
 
 import (

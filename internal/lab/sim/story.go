@@ -29,7 +29,7 @@ type story struct {
 // Play runs a script, one command a line, while every promise is checked. The first
 // line is `cluster`, with the settings that differ from five nodes in one region.
 // A command may end in `=> words`, which its result must contain; `!word` it must
-// not. docs/testing.md lists the commands.
+// not. The package comment lists the commands.
 func Play(script string, seed Seed, trace io.Writer) error {
 	s := &story{requests: make(map[string]*request)}
 	for line := range strings.Lines(script) {

@@ -129,6 +129,8 @@ func (s *story) fact(name string) string {
 	case "writable":
 		primary := s.byID[config.Primary().Node]
 		return yesNo(primary.runs(config.Primary()) && primary.status(0).Writable, "yes", "no")
+	case "limited": // The primary's intake is.
+		return yesNo(s.byID[config.Primary().Node].process.core.IntakeLimit() > 0, "yes", "no")
 	case "timelag": // How far the latest time of day that the primary allows for is behind the true one.
 		primary := s.byID[config.Primary().Node]
 		latest := primary.process.core.TimeOfDay().At(primary.process.now(), primary.wall()).Latest

@@ -1,8 +1,3 @@
-// Package admit keeps clients from crowding out the protocol on a busy node.
-//
-// Go's scheduler has no priorities. With a thousand connections that all have
-// work, a ping waits behind every one of them, and a healthy primary looks dead.
-// So only a few connections work at once, and the rest sleep in line.
 package admit
 
 import (

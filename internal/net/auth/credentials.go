@@ -1,8 +1,3 @@
-// Package auth decides who may do what. Every party, server or client, is given
-// one folder of credentials; docs/security.md describes them.
-//
-// A nil *Credentials stands for an open cluster on loopback: no TLS, and everyone
-// may do everything.
 package auth
 
 import (

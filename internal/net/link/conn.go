@@ -1,5 +1,3 @@
-// Package link carries frames over TCP: between a client and a node on one
-// Conn, and between nodes on the lanes of a Mesh. docs/wire.md has the formats.
 package link
 
 import (

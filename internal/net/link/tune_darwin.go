@@ -18,6 +18,8 @@ func delayAcks(uintptr) {}
 
 func tuneLongLink(net.Conn) {}
 
+func expectBursts(net.Conn) {}
+
 func unacknowledged(fd uintptr) int {
 	bytes, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NWRITE)
 	return bytes

@@ -21,6 +21,9 @@ const (
 	unreadBytes = 512 << 10
 	shortLink   = 2500 * time.Microsecond
 
+	// burstBytes is about what commits at once after a failover, at a few thousand writes a second.
+	burstBytes = 2 << 20
+
 	// renewEvery leaves room for one missed renewal in BBR's ten seconds.
 	renewEvery = 4 * time.Second
 )
@@ -58,6 +61,16 @@ func tuneLongLink(nc net.Conn) {
 			keepRenewing(nc)
 		}
 	}
+}
+
+// expectBursts lets a long link's receive window grow to burstBytes with whatever arrives. Linux would keep it at about
+// what came in the last round trip, and at 64 KiB on a link that has only stood by. Asking for a low-water mark makes it
+// raise the buffer. SO_RCVBUF would be cut to about 200 KiB, and would stop all further growth.
+func expectBursts(nc net.Conn) {
+	setOptions(nc, func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, burstBytes)
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+	})
 }
 
 // keepRenewing restarts BBR on a connection until it is closed. Every ten seconds BBR

@@ -2,13 +2,17 @@ package link
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // usedBBR returns a connection that has used BBR. Its other end reads no more.
@@ -71,5 +75,49 @@ func TestRenewalRestartsBBROnlyWithNothingWaiting(t *testing.T) {
 	}
 	if renewed(t, full) {
 		t.Error("a connection with a backlog was restarted")
+	}
+}
+
+// keptListener remembers the last connection that it has accepted.
+type keptListener struct {
+	net.Listener
+	last atomic.Pointer[net.TCPConn]
+}
+
+func (l *keptListener) Accept() (net.Conn, error) {
+	nc, err := l.Listener.Accept()
+	if tcp, ok := nc.(*net.TCPConn); ok {
+		l.last.Store(tcp)
+	}
+	return nc, err
+}
+
+func TestOnlyAFarPeerOrForwarderGetsRoomForABurst(t *testing.T) {
+	var least, usual, most int
+	limits, err := os.ReadFile("/proc/sys/net/ipv4/tcp_rmem")
+	if _, _ = fmt.Sscan(string(limits), &least, &usual, &most); err != nil || usual >= burstBytes || most < 2*burstBytes {
+		t.Skipf("this kernel's receive buffers cannot show it: %q, %v", limits, err)
+	}
+	n, listener := newTestNet(t), new(keptListener)
+	here := n.start("here", "east", func(o *Options) { listener.Listener, o.Listener = o.Listener, listener })
+	expect := func(who string, roomy bool) {
+		t.Helper()
+		var size int
+		setOptions(listener.last.Load(), func(fd int) { size, err = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF) })
+		if must(t, err); (size >= burstBytes) != roomy {
+			t.Errorf("%s has a receive buffer of %d bytes", who, size)
+		}
+	}
+	exchange(t, n.start("near", "east"), here, wire.Bulk)
+	expect("a near peer", false)
+	exchange(t, n.start("far", "west"), here, wire.Live) // One small frame must still wake the reader.
+	expect("a far peer", true)
+
+	addr, _, _ := n.resolve("here")
+	for _, forwarder := range []bool{false, true} {
+		c, _, err := DialClient(t.Context(), addr, ClientOptions{Region: "west", Forwarder: forwarder})
+		must(t, err)
+		expect(fmt.Sprint("a far client that forwards: ", forwarder), forwarder)
+		c.Close()
 	}
 }

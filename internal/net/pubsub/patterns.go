@@ -12,11 +12,15 @@ import (
 
 // A node sends the messages whose channels start as some pattern does, and the hub matches the rest. See journal/patterns.md.
 
-// maxMatchSteps is for one pattern and one name. A usual pattern takes a step or two for each byte.
-const maxMatchSteps = 16 * shard.MaxKeyBytes
+const (
+	// maxMatchSteps is for one pattern and one name. A usual pattern takes a step or two for each byte.
+	maxMatchSteps = 16 * shard.MaxKeyBytes
+	// maxSubscriberSteps is for all of a subscription's patterns and one name, and takes about a millisecond.
+	maxSubscriberSteps = 16 * maxMatchSteps
+)
 
 var (
-	errSlowPattern  = refuse(wire.TooLarge, "a pattern takes too long to match")
+	errSlowPattern  = refuse(wire.TooLarge, "the subscriber's patterns take too long to match; give them a literal start, or use fewer")
 	errManyPatterns = refuse(wire.TooLarge, fmt.Sprintf("a server may have %d patterns in one shard, with %d bytes before their wildcards", wire.MaxPrefixes, wire.MaxPrefixBytes))
 )
 
@@ -98,19 +102,48 @@ func (f *feed) prefixes() (all [][]byte) {
 	return least
 }
 
-// matching returns the feed's patterns that fit a channel's name. It ends the subscriptions of one that cannot tell.
+// matching returns the feed's patterns that fit a channel's name. All subscribers wait for it. So it ends the subscriptions
+// of a pattern that takes too long, and any subscription whose patterns do together.
 func (f *feed) matching(name []byte) (fitting []shard.Channel) {
 	var slow []shard.Channel
+	var charged []*Subscription
 	for _, p := range f.patterns {
-		switch fits, steps := glob.Match(p.text, name, maxMatchSteps); {
-		case steps > maxMatchSteps:
+		if !bytes.HasPrefix(name, p.start) {
+			continue
+		}
+		payer := f.payerOf(p.Channel)
+		if payer == nil {
+			continue
+		}
+		fits, steps := glob.Match(p.text, name, maxMatchSteps)
+		if payer.matchSteps == 0 {
+			charged = append(charged, payer)
+		}
+		payer.matchSteps += steps
+		if steps > maxMatchSteps {
 			slow = append(slow, p.Channel)
-		case fits:
+		} else if fits {
 			fitting = append(fitting, p.Channel)
 		}
 	}
 	for _, c := range slow {
 		f.endAudience(c, errSlowPattern)
 	}
+	for _, s := range charged {
+		if s.matchSteps > maxSubscriberSteps {
+			s.end(errSlowPattern)
+		}
+		s.matchSteps = 0
+	}
 	return fitting
+}
+
+// payerOf returns the oldest subscription of a pattern that has steps left, or nil.
+func (f *feed) payerOf(c shard.Channel) *Subscription {
+	for _, l := range f.audiences[c] {
+		if l.matchSteps <= maxSubscriberSteps {
+			return l.Subscription
+		}
+	}
+	return nil
 }

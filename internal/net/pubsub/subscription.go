@@ -37,6 +37,7 @@ type Subscription struct {
 	lent        []*Message // They still count in queuedBytes, and in the hub's.
 	queuedBytes int
 	told        bool // That there are messages.
+	matchSteps  int  // Zero but within feed.matching.
 	ended       *route.Error
 }
 

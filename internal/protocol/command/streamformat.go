@@ -22,6 +22,7 @@ import (
 //	'y' 'c' length:2 group name   consumer LENGTH:GROUP NAME     PENDING SEEN ACTIVE
 //	'y' 'p' length:2 group id     pending LENGTH:GROUP ID        DELIVERED COUNT CONSUMER
 //
+// LENGTH is that of the group's name, and times are in milliseconds since 1970. READ and ACTIVE may be -1.
 // Each member stands by itself, so a restore may store them in any order. See journal/streams.md.
 const (
 	entryMark, groupsMark                = 'x', 'y'

@@ -1,9 +1,3 @@
-// Package core is a whole node's protocol as one pure state machine: frames,
-// ticks and results go in, and calls on a replica.World come out. The server and
-// the simulator both drive it.
-//
-// The owner works in steps, one at a time: Begin, any number of inputs, then End.
-// Nothing leaves the node before End.
 package core
 
 import (
@@ -13,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/placement"
+	"github.com/cascade-kv/cascade/internal/protocol/credit"
 	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
@@ -176,6 +171,8 @@ func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
 	case *wire.Ping:
 		from.OnPing(m)
 		c.tellTime(from, m)
+	case *wire.LateFollowers:
+		from.Below.LateFollowers = *m
 	case *wire.Contended:
 	case *wire.Silence:
 		from.OnSilence(m)
@@ -348,6 +345,9 @@ func (c *Core) Write(id shard.ID, w *shard.Write, reply writes.Reply) {
 	}
 	reply(writes.Result{Refusal: wire.Refuse(wire.Unavailable, "%s does not hold shard %d", c.host.Self.Node, id)})
 }
+
+// IntakeLimit returns how many operations the node's followers can apply, if that is fewer than it is asked to write.
+func (c *Core) IntakeLimit() credit.Rate { return c.sets.IntakeLimit() }
 
 // SetUnanswered takes for how long the node's forwarder has had writes for each primary that has answered none.
 func (c *Core) SetUnanswered(waited map[shard.NodeID]time.Duration) { c.sets.SetUnanswered(waited) }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -457,5 +458,76 @@ func TestAGreedyCallerIsShedBeforeAModestOne(t *testing.T) {
 	t.Logf("%d of about %d modest writes were in time; all: %+v", prompt, seconds*modestLoad, all)
 	if prompt < seconds*modestLoad*95/100 || all.confirmed < seconds*capacity*3/4 {
 		t.Error("too few modest writes were in time, or too few others took the rest")
+	}
+}
+
+// The clients of a dead forwarder come to another one by one, each with the writes of the last second. A full machine delays every write.
+func TestClientsThatChangeTheirForwarderAreNoFlood(t *testing.T) {
+	const moved, over = 2000, 800
+	m := newModel(6)
+	m.hidden = 150 * ms
+	everyLink := m.linkOf
+	m.linkOf = func() *modelLink { return m.links[1+m.random.IntN(5)] }
+	m.run(capacity/3, 5)
+	m.linkOf = everyLink
+	for i := range over {
+		for range (i+1)*moved/over - i*moved/over {
+			m.offer(m.links[0], 0)
+		}
+		m.tick(capacity / 3)
+	}
+	m.run(capacity/3, 10)
+	m.run(0, 2)
+	if got := m.sum(0, m.second()); got.confirmed != got.offered {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAFloodsFirstWritesAreConfirmedOrRefusedInTime(t *testing.T) {
+	bug := knownbug.Always(t, "flood-begins-with-late-answers", "were answered late")
+	m := newModel(6)
+	m.run(capacity/3, 5)
+	from, to := m.run(2*capacity, 10)
+	m.run(0, 13)
+	late := func(t tally) int { return t.offered - t.inTime - t.refused + t.refusedLate }
+	if got := m.sum(from+3, to); late(got) > 0 {
+		t.Errorf("after the first three seconds: %+v", got)
+	}
+	if got := m.sum(from, from+3); late(got) > got.confirmed/10 {
+		bug.Errorf("%d writes of the first three seconds were answered late: %+v", late(got), got)
+	}
+}
+
+// The other shards alone bring more than the primary takes.
+func TestAFloodLeavesItsHottestShardSomeWritesOnEveryLink(t *testing.T) {
+	const hot, load, seconds = 0, 6 * capacity, 10
+	bug := knownbug.Always(t, "flood-starves-its-hot-shard", "had no write of the hot shard confirmed")
+	m := newModel(6)
+	m.shardOf = func() int {
+		if m.random.IntN(3) == 0 {
+			return hot
+		}
+		return 1 + m.random.IntN(85)
+	}
+	m.run(capacity/3, 5)
+	m.run(load, 3)
+	var ofOthers, starved int
+	for range seconds {
+		served := map[*modelLink]bool{}
+		m.ended = func(w *modelWrite, inTime bool) {
+			if inTime && w.shard == hot {
+				served[w.link] = true
+			} else if inTime {
+				ofOthers++
+			}
+		}
+		m.run(load, 1)
+		starved += len(m.links) - len(served)
+	}
+	if ofOthers < seconds*capacity*9/10 {
+		t.Errorf("only %d writes of the other shards were in time", ofOthers)
+	}
+	if starved > 0 {
+		bug.Errorf("%d times, a link had no write of the hot shard confirmed in a second", starved)
 	}
 }

@@ -57,6 +57,8 @@ type model struct {
 	hangs                       func(int) bool          // The shards whose writes are never answered. It may be nil.
 	ended                       func(*modelWrite, bool) // It may be nil.
 
+	followers *modelFollowers // It may be nil.
+
 	now       shard.Instant
 	random    *rand.Rand
 	issuer    Issuer
@@ -115,19 +117,26 @@ func (m *model) sum(from, to int) (sum tally) {
 // run offers a load for some seconds, and returns the first and the one after the last.
 func (m *model) run(perSecond, seconds int) (from, to int) {
 	from = m.second()
-	for ; m.second() < from+seconds; m.now = m.now.Add(ms) {
-		for m.owed += float64(perSecond) / 1000; m.owed >= 1; m.owed-- {
-			m.offer(m.linkOf(), 0)
-		}
-		m.step()
-		m.answer()
-		for i, l := range m.links {
-			if l.Len() > 0 && (time.Duration(m.now)/ms+time.Duration(i))%(frameGap/ms) == 0 {
-				l.Serve(l, m.now)
-			}
-		}
+	for m.second() < from+seconds {
+		m.tick(perSecond)
 	}
 	return from, m.second()
+}
+
+// tick is one millisecond of a load.
+func (m *model) tick(perSecond int) {
+	for m.owed += float64(perSecond) / 1000; m.owed >= 1; m.owed-- {
+		m.offer(m.linkOf(), 0)
+	}
+	m.follow()
+	m.step()
+	m.answer()
+	for i, l := range m.links {
+		if l.Len() > 0 && (time.Duration(m.now)/ms+time.Duration(i))%(frameGap/ms) == 0 {
+			l.Serve(l, m.now)
+		}
+	}
+	m.now = m.now.Add(ms)
 }
 
 // offer gives a link a write that its caller has waited for so long already.
@@ -188,6 +197,12 @@ func (m *model) step() {
 		return
 	}
 	taken := m.sockets[:min(len(m.sockets), stepWrites)]
+	if m.followers != nil {
+		taken = taken[:m.followers.admit(len(taken), m.now)]
+	}
+	if len(taken) == 0 {
+		return
+	}
 	m.sockets = m.sockets[len(taken):]
 	took := m.perStep + time.Duration(len(taken))*m.perWrite
 	for _, w := range taken {

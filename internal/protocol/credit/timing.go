@@ -24,8 +24,9 @@ const (
 	mostCommit = time.Second
 	// A link is told that time again once it has changed by commitStep.
 	commitStep = 20 * time.Millisecond
-	// mostUnlisted bounds what a slow link adds to the layout's distances.
-	mostUnlisted = time.Second
+	// mostUnlisted bounds what a slow link adds to the layout's distances, and mostUnlistedInFlood does so while it sheds.
+	mostUnlisted        = time.Second
+	mostUnlistedInFlood = 250 * time.Millisecond
 	// A link counts toward its primary's senders for one or two censusPeriods after its last write.
 	censusPeriod = time.Second
 
@@ -48,4 +49,32 @@ const (
 
 	// ReviewGap is how often a queue that is not empty must be served, even if no answer comes.
 	ReviewGap = 50 * time.Millisecond
+)
+
+// For intake.go and schedule.go.
+const (
+	intakePeriod = 250 * time.Millisecond
+	// cutGap lets a cut reach the followers, and their reports come back.
+	cutGap = 750 * time.Millisecond
+	// A limit ends once it has not been in use for unusedLimit. None begins for followers that have been late for lateFor.
+	unusedLimit = 3 * time.Second
+	lateFor     = 5 * time.Second
+	// A follower that has stopped for a moment is late for oneReport.
+	oneReport = 300 * time.Millisecond
+	// If the primary's own proof is a hiccup older than usual, and yet no stall, all followers may be late for hiccupShowsFor.
+	hiccup         = 100 * time.Millisecond
+	hiccupShowsFor = 900 * time.Millisecond
+	// A stall explains the followers' lag for stallExcuse after its end, and a limit that is younger than youngLimit.
+	stallExcuse = time.Second
+	youngLimit  = time.Second
+	// A stall that has been noted for longStall leaves a backlog.
+	longStall = 500 * time.Millisecond
+
+	// The usual load is known after leastLearned. It is an average over about usualOver.
+	leastLearned = 3 * time.Second
+	usualOver    = 20 * time.Second
+
+	// A Schedule saves up the turns of savedTurns, since writes come in bunches. None waits for more than longestTurnWait.
+	savedTurns      = 100 * time.Millisecond
+	longestTurnWait = time.Second
 )

@@ -2,6 +2,7 @@ package credit
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -158,10 +159,19 @@ func (w *Window) size(kind writeKind, now shard.Instant) int {
 	if w.ofServer {
 		size = max(size, leastWindow*spare)
 	}
+	size = min(size, w.most())
 	if kind == ofQuietShard {
 		size += spare
 	}
 	return size
+}
+
+// most bounds the window while the primary's intake is limited. A limit falls at once, and earned credits only by and by.
+func (w *Window) most() int {
+	if w.granted.Rate == 0 {
+		return math.MaxInt
+	}
+	return 1 + int(float64(w.granted.Rate)*w.latency().Seconds())
 }
 
 // spend takes a credit for a write that leaves now.
@@ -194,7 +204,7 @@ func (q *Queue) Confirmed(t Ticket, now shard.Instant) {
 	}
 	size := w.earned + float64(w.granted.Spare) - 0.5 // On average, a fraction of a credit is of no use.
 	// Over one round trip, this makes earned the whole window times the kept delay over the true one.
-	gain := max(min(float64(w.unqueued()+q.acceptedQueue(now))/float64(took), mostGrowth)-w.earned/size, -mostLost)
+	gain := max(min(float64(q.keptDelay(now))/float64(took), mostGrowth)-w.earned/size, -mostLost)
 	if gain > 0 && t.needed || gain < 0 && (w.stands() || q.flooded(now)) {
 		w.earned = max(w.earned+gain, 0)
 	}
@@ -203,6 +213,16 @@ func (q *Queue) Confirmed(t Ticket, now shard.Instant) {
 	if w.inFlight() > 0 {
 		w.owedSince = now
 	}
+}
+
+// keptDelay is how long writes take when the link's window stops growing. A link that has joined
+// a flood has never seen an empty queue, and would take the one that it found for part of its trip.
+func (q *Queue) keptDelay(now shard.Instant) time.Duration {
+	unqueued := q.unqueued()
+	if q.flooded(now) {
+		unqueued = min(unqueued, q.listedTrip+mostUnlistedInFlood+q.granted.Commit)
+	}
+	return unqueued + q.acceptedQueue(now)
 }
 
 // acceptedQueue is the wait for a step at which the link's window stops growing. After an outage, other links fill the

@@ -7,7 +7,8 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// A busy node waits graceFactor times a peer's longest delay, which includes one of its own.
+// A busy node waits graceFactor times a peer's longest delay, which includes one of its own. So does any node for a
+// busy peer that is swamped, since its slack is bounded and would end long before that peer's usual delays.
 const graceFactor = 3
 
 // load is what a peer said of itself when it last pinged or answered.
@@ -111,7 +112,7 @@ func (p *Peer) Grace(since, owed shard.Instant) time.Duration {
 	if stalled && (p.answeredPing >= t.stall.at || t.Slack() > 0) {
 		wait = t.stall.length
 	}
-	if t.Busy() {
+	if t.Busy() || p.said.busy && p.Swamped() {
 		wait = max(wait, graceFactor*max(p.late.worst(owed), p.lastTrip-p.RoundTrip()))
 	}
 	if t.Busy() || p.said.busy || stalled { // The wait counts from its last frame.

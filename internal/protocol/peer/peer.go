@@ -10,7 +10,19 @@ import (
 )
 
 // Census counts followers that still advance, and those of them that lag.
-type Census struct{ Followers, Lagging uint32 }
+type Census struct {
+	Followers uint32
+	Lagging   uint32 // They are a second behind.
+	wire.LateFollowers
+}
+
+// Add counts another's followers too.
+func (c *Census) Add(other Census) {
+	c.Followers += other.Followers
+	c.Lagging += other.Lagging
+	c.Late += other.Late
+	c.Losing += other.Losing
+}
 
 // Peer is another node.
 type Peer struct {
@@ -57,13 +69,24 @@ func (p *Peer) Send(lane wire.Lane, id shard.ID, m wire.Message) {
 	} else {
 		p.frames[lane].Add(local.Self.Boot, id, m)
 	}
-	if p.frames[lane].Len() >= wire.FullFrameBytes {
+	if p.frames[lane].Len() >= fullFrameBytes(lane) {
 		p.flush(lane)
 	}
 	if !p.queued {
 		p.queued = true
 		p.table.unsent = append(p.table.unsent, p)
 	}
+}
+
+// liveFrameBytes fills a frame of the Live lane. A node acts only on whole frames. So a burst in one frame would
+// stand at each hop until all of it had come, and would use only one of a long link's connections.
+const liveFrameBytes = 32 << 10
+
+func fullFrameBytes(lane wire.Lane) int {
+	if lane == wire.Live {
+		return liveFrameBytes
+	}
+	return wire.FullFrameBytes
 }
 
 func (p *Peer) flush(lane wire.Lane) {
@@ -115,8 +138,25 @@ func (p *Peer) Ping() {
 	p.Send(wire.Control, 0, &wire.Ping{
 		Sent: local.Now, Leaving: local.Leaving, Followers: p.Report.Followers, Lagging: p.Report.Lagging,
 	})
+	if p.Report.Late > 0 {
+		p.tellLateFollowers()
+	}
 	p.tellLoad()
 	p.tellSilence()
+}
+
+// SetReport sets what our pings say. News of late followers does not wait for a ping, since they fall further behind meanwhile.
+func (p *Peer) SetReport(report Census) {
+	changed := report.LateFollowers != p.Report.LateFollowers
+	p.Report = report
+	if changed {
+		p.tellLateFollowers()
+	}
+}
+
+func (p *Peer) tellLateFollowers() {
+	late := p.Report.LateFollowers
+	p.Send(wire.Control, 0, &late)
 }
 
 // Watch keeps pings going at this interval, for as long as it is called.

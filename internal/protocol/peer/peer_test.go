@@ -225,3 +225,27 @@ func TestALostPingDoesNotProlongTheSpellAfterAStop(t *testing.T) {
 		})
 	}
 }
+
+func TestABurstLeavesInFramesThatEachHopCanPassOn(t *testing.T) {
+	const messages, messageBytes = 200, 4 << 10
+	for lane, most := range map[wire.Lane]int{wire.Live: 64 << 10, wire.Bulk: wire.FullFrameBytes} {
+		e := newEnd("a", "b", 1, time.Hour)
+		for id := range shard.ID(messages) {
+			e.other.Send(lane, id, &wire.Padding{Bytes: make([]byte, messageBytes)})
+		}
+		e.table.Flush()
+		var due shard.ID
+		for _, frame := range e.frames {
+			if len(frame) > most {
+				t.Fatalf("lane %d has a frame of %d bytes", lane, len(frame))
+			}
+			d := wire.NewDecoder(frame)
+			for id, m := d.Next(); m != nil && id == due; id, m = d.Next() {
+				due++
+			}
+		}
+		if due != messages || lane == wire.Bulk && len(e.frames) != 1 {
+			t.Errorf("lane %d brought %d messages in order, in %d frames", lane, due, len(e.frames))
+		}
+	}
+}

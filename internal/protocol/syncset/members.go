@@ -42,6 +42,7 @@ type roster struct {
 	inheritedStall bool           // Its predecessor made no progress, and offered it the shard.
 	inheritedLoss  bool           // Its predecessor was slow, and it has yet to show that its own links are sound.
 	inheritedWrite bool           // Its predecessor may or may not have confirmed one in its log.
+	doubted        *other         // A member that is nearly lost, and for which it recruits already. Usually nil.
 	search         search
 	course         course
 	dismissals     map[shard.NodeID]shard.Instant
@@ -129,6 +130,9 @@ func (p *primary) reviewMembers() {
 	}
 	p.considerHandover()
 	p.considerYield()
+	if p.recruitsAhead(members) {
+		return
+	}
 	if settled {
 		p.search = search{}
 		if !p.relieve() && !p.shedLoss() && !p.tryQuicker() && !p.rejoin() {

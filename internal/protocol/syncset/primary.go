@@ -110,6 +110,7 @@ func (s *Set) takeOver() {
 	p.inheritedLoad = s.term.predecessor.Node != "" && s.host.Peers.Get(s.term.predecessor.Node).Busy()
 	p.inheritedStall, p.inheritedLoss = s.cause == noProgress, s.cause == primarySlow
 	p.inheritedWrite = s.holdsOpenWrite()
+	s.node.intake.TookOver()
 	p.excuseStall()
 	p.writes = s.index.Lead(p)
 	p.reconfigure()

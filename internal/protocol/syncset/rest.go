@@ -49,7 +49,7 @@ func (s *Set) Calm() bool {
 
 // content reports that the primary has no cause to change its members, or to hand over.
 func (p *primary) content() bool {
-	troubled := func(o *other) bool { return o.stage != listed || o.fault != sound }
+	troubled := func(o *other) bool { return o.stage != listed || o.fault != sound || o == p.doubted }
 	full, makesDo := len(p.others) == shard.FullSet-1, p.search.failed && p.search.conceded == forWrites
 	if !p.started() || p.confined || !full && !makesDo || slices.ContainsFunc(p.others, troubled) {
 		return false

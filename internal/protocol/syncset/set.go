@@ -1,8 +1,3 @@
-// Package syncset is the protocol of a shard's sync set: rules S1 to S20
-// and F1 of docs/architecture.md. It is pure: no I/O, clock or goroutine.
-//
-// Invariant: every member of the current config whose disk is intact holds every
-// committed entry.
 package syncset
 
 import (

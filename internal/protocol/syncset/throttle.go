@@ -1,7 +1,6 @@
 package syncset
 
 import (
-	"github.com/cascade-kv/cascade/internal/protocol/peer"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -16,6 +15,7 @@ const (
 // throttle slows a primary's heaviest shards while most of the followers that
 // still advance are a second behind. One quota holds for every shard, and comes
 // down from above. So it meets a hot shard alone, and an even load everywhere.
+// It refuses writes, counts bytes and may go below the usual load, so it is the last resort behind credit.Intake.
 type throttle struct {
 	periodEndsAt shard.Instant
 	excusedUntil shard.Instant
@@ -33,8 +33,11 @@ func (t *throttle) excuse(now shard.Instant) { t.excusedUntil = now.Add(excusedF
 
 // excuseStall does so while the primary's newest proof is itself late, whatever the cause.
 func (p *primary) excuseStall() {
-	if p.host.Now.Sub(p.roundEnd) > stalledAfter {
+	age := p.host.Now.Sub(p.roundEnd)
+	p.node.intake.Proved(age, p.host.Now)
+	if age > stalledAfter {
 		p.node.throttle.excuse(p.host.Now)
+		p.node.intake.Stalled(p.host.Now)
 	}
 }
 
@@ -76,13 +79,7 @@ func (t *throttle) tick(host *replica.Host) {
 		return
 	}
 	t.periodEndsAt = host.Now.Add(throttlePeriod)
-	var all peer.Census
-	for _, p := range host.Peers.All() {
-		if host.Now.Sub(p.HeardAt) < censusLife {
-			all.Followers += p.Below.Followers
-			all.Lagging += p.Below.Lagging
-		}
-	}
+	all := followersOf(host)
 	most := 0
 	for _, bytes := range t.written {
 		most = max(most, bytes)

@@ -16,6 +16,7 @@ func (s *Set) Write(w *shard.Write, reply writes.Reply) {
 		reply(writes.Result{Refusal: s.errNotPrimary(), Config: s.copy.Config()})
 		return
 	}
+	s.node.intake.Took(len(w.Ops))
 	s.primary.writes.Write(w, reply)
 }
 

@@ -33,6 +33,7 @@ func (s *census) add(b *Branch) {
 		if now.Sub(b.fedAt) < laggingAfter {
 			s.advancing = true
 			s.lagging = b.lagsForItsLoad() || s.lagging
+			b.node.lateness.add(b)
 		}
 	} else if b.pastGrace() && b.last != "" {
 		// It has stopped its feed for its disk's sake, and its last parent must hear so.
@@ -92,18 +93,24 @@ func (n *Node) Tick() {
 	for _, p := range s.below {
 		// Shards may have different trees, so a node can be both above and below.
 		if !slices.Contains(s.above, p) {
-			sum.Followers += p.Below.Followers
-			sum.Lagging += p.Below.Lagging
+			sum.Add(p.Below)
 		}
 	}
 	if s.lagging {
 		sum.Lagging = sum.Followers // Those below may get too little to notice, but are no fresher.
 	}
+	n.lateness.review(n.host.Now)
+	if n.host.Level >= shard.Level5 {
+		n.lateness.count(&sum)
+	}
 	most := uint32(len(n.host.Layout.Nodes))
-	sum = peer.Census{Followers: min(sum.Followers, most), Lagging: min(sum.Lagging, most)}
+	sum.Followers, sum.Lagging = min(sum.Followers, most), min(sum.Lagging, most)
+	sum.Late, sum.Losing = min(sum.Late, sum.Followers), min(sum.Losing, sum.Followers)
 	for _, p := range n.host.Peers.All() {
-		if p.Report = (peer.Census{}); slices.Contains(s.above, p) {
-			p.Report = sum
+		if slices.Contains(s.above, p) {
+			p.SetReport(sum)
+		} else {
+			p.SetReport(peer.Census{})
 		}
 	}
 	*s = census{below: s.below[:0], above: s.above[:0]}

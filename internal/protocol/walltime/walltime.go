@@ -1,6 +1,3 @@
-// Package walltime gives a node the time of day by a vote among the hosts that it
-// hears from, so that no one machine's clock decides when a key expires (W3). It is
-// pure: no I/O, clock or goroutine.
 package walltime
 
 import (

@@ -1,5 +1,3 @@
-// Package dashboard shows a cluster to an operator: as a web page that every node
-// serves, and as the text of "cascade top".
 package dashboard
 
 import (

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/cluster/control"
 	"github.com/cascade-kv/cascade/internal/protocol/core"
@@ -56,6 +57,7 @@ func (q *configQueue) runOverlapping(ctx context.Context) {
 	open := openSwaps{}
 	q.serve(ctx, &q.node.engine, func(batch map[shard.ID]shard.Config) {
 		if call := open.admit(batch, clock.Now()); len(batch) > 0 {
+			call.patience = q.node.store.SwapPatience()
 			calls.Go(func() { q.send(ctx, batch); call.ended.Store(true) })
 			_ = clock.Sleep(ctx, callGap)
 		}
@@ -71,15 +73,16 @@ type openSwap struct {
 }
 
 type swapCall struct {
-	began shard.Instant
-	ended atomic.Bool
+	began    shard.Instant
+	patience time.Duration // How long it has the store to itself.
+	ended    atomic.Bool
 }
 
 // admit takes out of a batch the swaps that would only compete with a recent call. The core repeats them.
 func (o openSwaps) admit(batch map[shard.ID]shard.Config, now shard.Instant) *swapCall {
-	call := &swapCall{began: now}
+	call := &swapCall{began: now, patience: control.SwapRepeat}
 	for id, next := range batch {
-		if last, sent := o[id]; sent && last.epoch == next.Epoch && !last.ended.Load() && now.Sub(last.began) < control.SwapRepeat {
+		if last, sent := o[id]; sent && last.epoch == next.Epoch && !last.ended.Load() && now.Sub(last.began) < last.patience {
 			delete(batch, id)
 		} else {
 			o[id] = openSwap{next.Epoch, call}

@@ -24,7 +24,8 @@ func (c *client) grantCredits(takenAt shard.Instant, late bool) {
 // flooded reports that the connection's new writes must be refused. Credits cannot hold back
 // thousands of connections, since each has at least one, nor clients that are too old to know of them.
 func (c *client) flooded(now shard.Instant) bool {
-	return !c.shared && c.node.engine.clients.longerThan(longestLine, now)
+	e := &c.node.engine
+	return !c.shared && (e.clients.longerThan(longestLine, now) || e.intake.longerThan(longestLine, now))
 }
 
 func (c *client) refuseInFlood(req *wire.Request) {

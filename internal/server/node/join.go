@@ -83,13 +83,16 @@ func (n *node) storedShards() []shard.ID { return slices.Concat(n.state.Shards()
 
 // openForCluster opens the storage, unless the control store is another cluster's. After a power
 // loss the store is starting too, so a node that has been placed opens it while it waits for the answer.
+// If its own machine has just started, it waits no longer than that, and replays its log during the store's election.
 func (n *node) openForCluster(ctx context.Context) (shard.BootID, error) {
 	var cluster shard.ClusterID
 	var findErr error
 	own, placed, found := n.folder.Cluster(), n.savedLayout() != nil, make(chan struct{})
+	asking, stopAsking := context.WithCancel(ctx)
+	defer stopAsking()
 	go func() {
 		defer close(found)
-		cluster, findErr = n.findCluster(ctx)
+		cluster, findErr = n.findCluster(asking)
 	}()
 	var impatient <-chan time.Time
 	if placed {
@@ -104,6 +107,9 @@ func (n *node) openForCluster(ctx context.Context) (shard.BootID, error) {
 	case <-impatient:
 	}
 	boot, err := n.openStorage(own)
+	if err == nil && n.rebooted() && n.folder.Distrusted() == nil {
+		stopAsking() // The store then counts as down.
+	}
 	<-found
 	if err = cmp.Or(err, findErr); err != nil {
 		return 0, err

@@ -75,17 +75,18 @@ func (l *load) totals() loadTotals {
 	return t
 }
 
-// report logs each period in which the node was overloaded, until ctx ends.
-func (l *load) report(ctx context.Context, logger *slog.Logger) {
+// reportLoad logs each period in which the node was overloaded, until ctx ends.
+func (e *engine) reportLoad(ctx context.Context, logger *slog.Logger) {
 	ticker := time.NewTicker(reportEvery)
 	defer ticker.Stop()
-	for before := l.totals(); ; {
+	for before := e.load.totals(); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			now := l.totals()
+			now := e.load.totals()
 			now.logSince(before, logger)
+			e.intake.logLimit(logger)
 			before = now
 		}
 	}

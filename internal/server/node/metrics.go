@@ -119,6 +119,8 @@ func (c collector) describeLoad(out chan<- prometheus.Metric) {
 	out <- prometheus.MustNewConstMetric(writes, prometheus.CounterValue, float64(load.taken.Load()), "taken")
 	out <- prometheus.MustNewConstMetric(writes, prometheus.CounterValue, float64(load.overdue.Load()), "overdue")
 	out <- prometheus.MustNewConstMetric(writes, prometheus.CounterValue, float64(load.overloaded.Load()), "overloaded")
+	limit := prometheus.NewDesc("cascade_intake_limit", "The operations a second to which a primary holds writes because its followers are late, or 0.", nil, nil)
+	out <- prometheus.MustNewConstMetric(limit, prometheus.GaugeValue, float64(c.node.engine.intake.limit.Load()))
 }
 
 // countMessages shows what the other nodes make this one work on.

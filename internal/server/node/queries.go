@@ -121,6 +121,20 @@ func (q *querier) run(req *wire.Request, budget command.Budget) {
 	}
 }
 
+// Row implements command.Source.
+func (q *querier) Row(key []byte) shard.Row { return q.view.Row(key) }
+
+// Element implements command.Source.
+func (q *querier) Element(key, name []byte) ([]byte, bool) { return q.view.Element(key, name) }
+
+// Walk implements command.Source. A walk that fails stops the request, or a script would get a reply with fewer members than it announces.
+func (q *querier) Walk(key []byte, w shard.Walk, visit func(name, value []byte) bool) {
+	q.view.Walk(key, w, visit)
+	if q.view.Failed() {
+		q.runner.Stop()
+	}
+}
+
 // Reach implements command.Guard.
 func (q *querier) Reach(key []byte) {
 	if !q.view.Reach(key) {
@@ -163,7 +177,7 @@ func (q *querier) answer(key []byte, query shard.Command) []byte {
 			return reply
 		}
 	}
-	reply, _ := q.runner.Query(&q.view, key, query)
+	reply, _ := q.runner.Query(q, key, query)
 	if q.runner.Stopped() {
 		return nil
 	}

@@ -31,18 +31,24 @@ func (s *emptyStore) Apply(e shard.Effect)             { s.effects = append(s.ef
 
 // nodeWithSet has a fresh copy at position 1, with a set that outgrows a sparing arena.
 func nodeWithSet(t *testing.T, key []byte) *node {
+	members := make([]command.Member, 1000)
+	for i := range members {
+		members[i].Name = fmt.Appendf(nil, "%0100d", i)
+	}
+	return nodeWith(t, key, shard.TypeSet, members)
+}
+
+// nodeWith has a fresh copy at position 1, with one collection.
+func nodeWith(t *testing.T, key []byte, kind shard.Type, members []command.Member) *node {
 	store, err := state.Open(state.Options{Dir: t.TempDir(), Memory: state.MinMemory})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { store.Close() })
-	members, log := make([]command.Member, 1000), new(emptyStore)
-	for i := range members {
-		members[i].Name = fmt.Appendf(nil, "%0100d", i)
-	}
+	log := new(emptyStore)
 	var runner command.Runner
 	runner.Begin(command.WriteBudget())
-	if _, bad := runner.Change(log, key, command.AddOp(key, shard.TypeSet, members).Value); bad != nil {
+	if _, bad := runner.Change(log, key, command.AddOp(key, kind, members).Value); bad != nil {
 		t.Fatal(bad)
 	}
 	if err := store.Apply(0, []shard.Entry{shard.Draft{Effects: log.effects}.After(shard.Point{})}); err != nil {
@@ -115,6 +121,20 @@ func TestOnlyAShortScriptRunsInItsConnectionsLine(t *testing.T) {
 		if answered, large := n.reads.trySparing(req, clock.Now(), new(wire.Response), new(state.Arena)); answered != short || large == short {
 			t.Errorf("a script of %d rounds: answered %v, large %v", rounds, answered, large)
 		}
+	}
+}
+
+func TestAScriptThatOutgrowsItsFirstTryMeetsNoBug(t *testing.T) {
+	members := make([]command.Member, 400) // Their bytes outgrow a sparing arena before their visits pass a script's budget.
+	for i := range members {
+		members[i] = command.Member{Name: fmt.Append(nil, i), Value: make([]byte, 300)}
+	}
+	n := nodeWith(t, []byte("hash"), shard.TypeHash, members)
+	n.scripts = script.New(1<<20, 1<<20)
+	n.scripts.OnBug = func(err error) { t.Errorf("the script met a bug: %v", err) }
+	req := queryOf("eval_ro return(redis.call('hgetall',KEYS[1])) 1 hash")
+	if answered, large := n.reads.trySparing(req, clock.Now(), new(wire.Response), new(state.Arena)); answered || !large {
+		t.Errorf("the first try: answered %v, large %v", answered, large)
 	}
 }
 

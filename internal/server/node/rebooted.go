@@ -14,11 +14,16 @@ const checkInTime = 5 * time.Second
 
 const awaitsControlMembers = "its machine has just started, and a control member has not; the node waits a few seconds for that"
 
+// rebooted reports that the node has run before, and that its machine has not run on since. The storage must be open.
+func (n *node) rebooted() bool {
+	boots := n.folder.Boots()
+	return len(boots) >= 2 && !n.folder.Whole(boots[len(boots)-2])
+}
+
 // awaitControlMembers comes before the node serves.
 func (n *node) awaitControlMembers(ctx context.Context) {
-	boots := n.folder.Boots()
-	if len(boots) < 2 || n.folder.Whole(boots[len(boots)-2]) {
-		return // The node is new, or its machine has run on.
+	if !n.rebooted() {
+		return
 	}
 	n.awaitsControl.Store(true)
 	n.tasks.Go(func() {

@@ -199,7 +199,7 @@ func (n *node) readWaivers(ctx context.Context, restart control.Restart) error {
 func (n *node) swapConfigs(ctx context.Context, batch []shard.Config) ([]shard.Config, error) {
 	restart, allowed, unvouched := n.sift(batch)
 	if len(unvouched) > 0 {
-		if err := errors.Join(n.readVouchers(ctx, restart, unvouched), n.readWaivers(ctx, restart)); err != nil {
+		if err := n.awaitVouches(ctx, restart, batch, unvouched); err != nil {
 			return nil, err
 		}
 		restart, allowed, unvouched = n.sift(batch)
@@ -226,6 +226,34 @@ func (n *node) swapConfigs(ctx context.Context, batch []shard.Config) ([]shard.C
 		}
 	}
 	return stored, errors.Join(err, held)
+}
+
+// awaitVouches returns once the store has told who has vouched, or sooner if the nodes' own answers let the whole
+// batch go ahead. After a loss of all power those are on their way, and only they can.
+func (n *node) awaitVouches(ctx context.Context, restart control.Restart, batch, unvouched []shard.Config) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	read := make(chan error, 1)
+	n.tasks.Go(func() { read <- errors.Join(n.readVouchers(ctx, restart, unvouched), n.readWaivers(ctx, restart)) })
+	held := func(some []shard.Config) bool {
+		_, _, left := n.sift(some)
+		return len(left) > 0
+	}
+	// One shard stands for its cohort, since judging a large group's answers is costly.
+	first := slices.IndexFunc(batch, func(next shard.Config) bool { return next.Shard == unvouched[0].Shard })
+	for {
+		select {
+		case err := <-read:
+			return err
+		case <-time.After(callGap):
+		}
+		if !held(batch[first : first+1]) {
+			if !held(batch) {
+				return nil
+			}
+			return <-read
+		}
+	}
 }
 
 // sift returns the swaps that may go ahead for as long as restart is the last, and the

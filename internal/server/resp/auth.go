@@ -86,17 +86,21 @@ func (c *conn) logOut() {
 	c.card.calls.countFor(c.server, l.rights)
 }
 
-// logIn reports whether the token is good. An open server takes any, so that a
-// program runs unchanged against a development cluster.
+// logIn reports whether the token is good.
 func (c *conn) logIn(token string) bool {
-	l := &c.login
-	if l.authorize == nil {
+	if c.login.authorize == nil {
 		return true
 	}
-	rights := l.authorize(token)
+	rights := c.login.authorize(token)
 	if rights.Access == auth.None {
 		return false
 	}
+	c.logInWith(token, rights)
+	return true
+}
+
+func (c *conn) logInWith(token string, rights *auth.Rights) {
+	l := &c.login
 	l.within = rights.Within
 	if l.within != nil {
 		c.database = l.within.Database
@@ -104,7 +108,6 @@ func (c *conn) logIn(token string) bool {
 	l.access, l.rights, l.token, l.reviewed, l.lapse = rights.Access, rights, token, clock.Now(), fence{}
 	c.card.calls.countFor(c.server, rights)
 	c.stopWaiting()
-	return true
 }
 
 // tokenHolds reports that the connection has no token, or one that was lately found good.
@@ -144,12 +147,9 @@ func (c *conn) limitStranger() {
 
 // auth is AUTH [user] token. The user's name means nothing.
 func (c *conn) auth(a args) {
-	switch {
-	case len(a) > 3:
+	if len(a) > 3 {
 		c.out.refusal(command.ErrSyntax)
-	case c.logIn(string(a[len(a)-1])):
-		c.out.OK()
-	default:
-		c.out.refusal(errBadToken)
+		return
 	}
+	c.out.okUnless(c.changeToken(string(a[len(a)-1])))
 }

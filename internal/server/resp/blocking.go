@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/server/waiting"
@@ -71,6 +72,12 @@ func (c *conn) block(a args) {
 		return
 	}
 	for b.await(w, deadline) {
+		c.reviewLogin() // The token may have been withdrawn during the wait.
+		if c.login.access == auth.None {
+			w.Leave(0)
+			c.fail(c.denial(call.Name))
+			return
+		}
 		c.server.backend.session.Observe(id, w.CalledAt()) // A read must not ask a copy that has yet to hear of the change.
 		b.try()
 		if !b.empty {

@@ -45,7 +45,9 @@ func keyCommands() (table []handler) {
 
 // startCall starts a command that hasStep.
 func (c *conn) startCall(cmd *handler, a args) {
-	if c.parser.parted {
+	if c.parser.parted && c.database != 0 {
+		c.startAtOnce(cmd, a[1])
+	} else if c.parser.parted {
 		c.startInParts(cmd, a[1])
 	} else if s, bad := c.stepOf(cmd, a.clone()); bad != nil {
 		c.fail(bad)

@@ -104,14 +104,27 @@ func (c *conn) countSubscribers(a args) {
 // mayListen returns why the connection may not have some channels, or nil.
 func (c *conn) mayListen(channels []shard.Channel) *wire.Refusal {
 	for _, channel := range channels {
-		switch {
-		case channel.IsNotification() && c.server.level() < shard.Level5:
+		if channel.IsNotification() && c.server.level() < shard.Level5 {
 			return command.ErrLevel("subscribe "+channel.Name[:min(len(channel.Name), maxQuotedBytes)], shard.Level5)
-		case channel.Pattern && !c.login.within.HasChannel(glob.Prefix([]byte(channel.Name))):
-			return wire.ErrOutside(c.login.within)
-		case !c.login.rights.ReadsShards() && !pubsub.Confined(channel):
-			return wire.ErrWide
 		}
+		if bad := listeningDenial(c.login.rights, channel); bad != nil {
+			return bad
+		}
+	}
+	return nil
+}
+
+// listeningDenial returns why a token may not have a channel or a pattern, or nil. Any token may have invalidationChannel: see subscriber.allowed.
+func listeningDenial(rights *auth.Rights, channel shard.Channel) *wire.Refusal {
+	start, forInvalidations := []byte(channel.Name), channel.Name == invalidationChannel
+	if channel.Pattern {
+		start, forInvalidations = glob.Prefix(start), false
+	}
+	switch {
+	case !forInvalidations && !rights.Within.HasChannel(start):
+		return wire.ErrOutside(rights.Within)
+	case !rights.ReadsShards() && !pubsub.Confined(channel):
+		return wire.ErrWide
 	}
 	return nil
 }
@@ -157,7 +170,7 @@ func (k channelKind) subscribe(c *conn, a args) {
 		c.out.refusal(bad)
 		return
 	}
-	s.confined.Store(!c.login.within.HasChannel([]byte(invalidationChannel)))
+	s.confineTo(c.login.within)
 	c.midReply = true // No message may come before its channel's confirmation.
 	ctx, cancel := context.WithTimeout(c.server.ctx, c.server.opts.Timeout)
 	defer cancel()

@@ -16,6 +16,7 @@ import (
 	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 )
 
 var (
@@ -65,7 +66,11 @@ const (
 	otherForms = "GET k|MGET k k|STRLEN k|TYPE k|EXISTS k k|INCR any|SET any v|SET any v o GET|SET any v o|SETNX any v|GETSET any v|GETDEL k|GETEX k PERSIST|" +
 		"EXPIREAT k t|EXPIREAT k t f|EXPIREAT k t f f|PERSIST k|EXPIRETIME k|PING|TOUCH k k|SET any v IFEQ v|SET any v IFEQ v GET|DELIFEQ any v|" +
 		"MSETNX any v any v|INCRBYFLOAT any score|GETRANGE any n n|SETRANGE any n v|SETBIT any n bit|GETBIT any n|BITCOUNT any|BITCOUNT any n n unit|" +
-		"BITPOS any bit|BITPOS any bit n|BITPOS any bit n n unit|COPY k any replacing|RENAMENX k any"
+		"BITPOS any bit|BITPOS any bit n|BITPOS any bit n n unit|COPY k any replacing|RENAMENX k any|APPEND any v|SUBSTR any n n"
+	// The exact replies of these depend on the time or on the stored form, so scripts round them.
+	roughForms = "PSETEX timed life v|SETEX timed life v|GET timed|TTL none|PTTL none|MEMORY USAGE none|" +
+		`EVAL "return/{math.min(redis.call('ttl',KEYS[1]),0),math.min(redis.call('pttl',KEYS[1]),0),redis.call('memory','usage',KEYS[1])~=false}" 1 k|` +
+		`EVAL "return/{redis.call('ttl',KEYS[1])*1e-6,redis.call('pttl',KEYS[1])*1e-9}" 1 timed`
 	// These are for a numbered database, which half of the connections have.
 	databaseForms = "~KEYS pattern|DBSIZE"
 )
@@ -94,6 +99,7 @@ func newCollectionDraw(seed uint64) *collectionDraw {
 	}
 	for word, choices := range map[string]string{
 		"h": mostly("@h1|@h2"), "s": mostly("@s1|@s2"), "z": mostly("@z1|@z2"), "zs": mostly("@z1|@z2|@s1"), "l": mostly("@l1|@l2"), "lex": own("@lex"), "any": own("@any"), "bits": own("@bits"),
+		"timed": own("@timed"), "none": own("@none"), "life": "1500500000|2500500000|0|-1|x",
 		"k": own("@h1|@h2|@s1|@s2|@z1|@z2|@l1|@l2|@lex|@any|@bits"), "m": strings.Join(members, "|"),
 		"v":            `0|1|-7|x|""|007|1.5|9223372036854775807`,
 		"n":            "0|0|1|2|3|5|8|12|-1|-1|-2|-4|-9|99|-99",
@@ -145,11 +151,11 @@ func newCollectionDraw(seed uint64) *collectionDraw {
 		"o":         "NX|XX|KEEPTTL",
 		"t":         "8000000000|9000000000",
 		"f":         "NX|XX|GT|LT",
-		"form":      strings.Repeat(strings.Join([]string{hashForms, fieldForms, bitForms, setForms, sortedForms, listForms, streamForms, otherForms, ""}, "|"), 3) + drasticForms + further,
+		"form":      strings.Repeat(strings.Join([]string{hashForms, fieldForms, bitForms, setForms, sortedForms, listForms, streamForms, otherForms, roughForms, ""}, "|"), 3) + drasticForms + further,
 	} {
 		d.choices[word] = strings.Split(choices, "|")
 	}
-	d.keys = append(strings.Split(own("@y1|@y2"), "|"), d.choices["k"]...)
+	d.keys = append(strings.Split(own("@y1|@y2|@timed"), "|"), d.choices["k"]...)
 	return d
 }
 
@@ -273,6 +279,21 @@ func TestCollectionsAgreeWithValkey(t *testing.T) {
 		}
 	}
 	t.Logf("%d replies agreed through %d failovers, and %d batches met an outage", compared.Load(), killed, outages.Load())
+}
+
+func TestEveryCommandOfTheTableIsComparedWithValkey(t *testing.T) {
+	const seedWithDatabase = 1
+	lines, _ := newCollectionDraw(seedWithDatabase).batch(50_000)
+	drawn := map[string]bool{}
+	for _, line := range slices.Concat(lines, randomCommands(0, 2000)) {
+		name, _, _ := strings.Cut(line, " ")
+		drawn[strings.ToLower(name)] = true
+	}
+	for _, row := range command.Commands {
+		if !drawn[row.Name] && !row.Has(command.Internal) {
+			t.Errorf("no form has %s", row.Name)
+		}
+	}
 }
 
 // compareBatch returns how many replies agreed. After an outage the two may differ, so it empties both.

@@ -25,7 +25,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// These tests need redis-cli, redis-benchmark, valkey-server, Debian's
+// These tests need redis-cli, redis-benchmark, valkey-server, valkey-benchmark, Debian's
 // python3-redis, python3-django-redis, php-cli and php-redis, and Node with `npm ci` run in testdata and in examples/node.
 // A missing tool fails them.
 

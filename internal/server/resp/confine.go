@@ -113,6 +113,7 @@ const quotaPatience = time.Second
 func (c *conn) spendQuota(p *ticket) bool {
 	writes := 0
 	for _, j := range p.jobs {
+		writes += j.step.furtherWrites
 		for i := range j.step.ops {
 			if kind := j.step.ops[i].Kind; kind != shard.OpCheck && kind != shard.OpRead {
 				writes++

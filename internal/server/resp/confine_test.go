@@ -36,6 +36,16 @@ func TestAQuotaLetsADeletionInPartsEnd(t *testing.T) {
 	})
 }
 
+func TestAQuotaCountsEachKeyOfADeletionAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := limitedClient(t)
+		c.play("SELECT 3 => +OK")
+		c.expect("DEL", c.withKeys("DEL", manyKeys(3000)), ":0")
+		time.Sleep(20 * time.Second)
+		c.play("SET k v => -OVERLOADED this token may make 100 writes...")
+	})
+}
+
 func TestAQuotaCountsNoReadOfAnOldValue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, began := limitedClient(t), time.Now()

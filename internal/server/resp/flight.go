@@ -115,16 +115,7 @@ func (p *flight) fly() {
 }
 
 // land tells the connection that the flight has ended.
-func (p *flight) land() {
-	f := &p.conn.flow
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.finished = append(f.finished, p); f.listening {
-		f.listening = false
-		interruptRead(p.client.socket)
-	}
-	f.wake()
-}
+func (p *flight) land() { p.conn.flow.addFinished(p) }
 
 // finish takes in a flight that has ended.
 func (c *conn) finish(p *flight) {

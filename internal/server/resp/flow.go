@@ -2,14 +2,9 @@ package resp
 
 import (
 	"cmp"
-	"errors"
-	"os"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/sys/prefetch"
@@ -19,7 +14,8 @@ import (
 // ones run, starts each as soon as its shard is free, and sends each reply as soon as its turn has come.
 // order.go says which commands may be under way together.
 //
-// Only the connection's goroutine touches the flow. Requests run beside it as flights: see flight.go.
+// Only the connection's goroutine touches the flow. Requests run beside it as flights: see flightstart.go and flight.go.
+// Meanwhile the connection listens for more input: see listen.go.
 
 const (
 	maxFlowCommands = 4096
@@ -28,16 +24,10 @@ const (
 	maxFlowRows = 64
 	// A server has room for one waiting command for every memoryPerJob of its memory, and for leastServerJobs at least.
 	memoryPerJob, leastServerJobs = 24 << 10, 16384
-	// maxServerFlights is shared by the deep flows. A flight of reads has a goroutine, and so takes far more memory than its jobs.
-	maxServerFlights = 2048
 	// freeJobs is how many a connection may have however crowded the server is.
 	freeJobs = 8
 	// A share of the server's jobs below crowdedFlowJobs is a small one.
 	crowdedFlowJobs = 128
-
-	// A shard's writes that miss a request wait for its commit. So where that takes long, or more input is
-	// at hand, writes start once the client has been quiet for a fiftieth of a commit, or after a tenth of one.
-	quietShare, gatherShare = 50, 10
 )
 
 // flow holds a connection's commands that have started and are not yet answered.
@@ -59,13 +49,7 @@ type flow struct {
 	ranOut   bool          // A flight has taken nearly all its time.
 	farewell farewell
 
-	mu        sync.Mutex
-	finished  []*flight
-	listening bool          // The connection waits for input, and must be interrupted for news.
-	news      chan struct{} // Tells one that does not.
-	inputCame atomic.Bool   // Since awaitInput began.
-	noteInput func()        // Sets that.
-	alarm     alarm
+	wakeups
 }
 
 // ticket is one command of a flow.
@@ -151,11 +135,8 @@ func (c *conn) push(p *ticket) {
 	}
 	f := &c.flow
 	if f.tracks == nil {
-		f.tracks, f.news = map[shard.ID]*track{}, make(chan struct{}, 1)
-		f.noteInput = func() {
-			f.inputCame.Store(true)
-			f.wake()
-		}
+		f.tracks = map[shard.ID]*track{}
+		f.prepare()
 	}
 	if !f.busy() {
 		f.quiet = 0
@@ -269,59 +250,6 @@ func (c *conn) runFlowUntil(enough func() bool) {
 	}
 }
 
-// readAheadDelay returns how long a wait for the flow may leave input in the socket. Only a read meets the end of TLS,
-// and a gateway's other writes wait for a connection that has left. Otherwise gaveUp sees a hang-up in time.
-func (c *conn) readAheadDelay() time.Duration {
-	if c.presence.secure || c.seat != nil {
-		return unreadTime
-	}
-	return longGap
-}
-
-func (f *flow) wake() {
-	select {
-	case f.news <- struct{}{}:
-	default:
-	}
-}
-
-// awaitNews waits until a flight may have ended, input have come, or a time be over. Zero sets no limit.
-// It reports false, without a wait, if that time is over already.
-func (f *flow) awaitNews(until shard.Instant) bool {
-	if until != 0 {
-		left := until.Sub(clock.Now())
-		if left <= 0 {
-			return false
-		}
-		f.wakeBy(until, left)
-	}
-	<-f.news
-	return true
-}
-
-// alarm is a flow's one timer. It is left to run out, since most waits end long before their time.
-type alarm struct {
-	timer *time.Timer
-	due   atomic.Int64 // A shard.Instant, or zero once it has rung.
-}
-
-// wakeBy sees to it that there is news at a time that is some way off, or earlier.
-func (f *flow) wakeBy(until shard.Instant, left time.Duration) {
-	a := &f.alarm
-	if due := shard.Instant(a.due.Load()); due != 0 && due <= until {
-		return
-	}
-	a.due.Store(int64(until))
-	if a.timer != nil {
-		a.timer.Reset(left)
-		return
-	}
-	a.timer = time.AfterFunc(left, func() {
-		a.due.Store(0)
-		f.wake()
-	})
-}
-
 // keepFlowing follows a batch, and runs further batches until the flow is empty or it can take no more input.
 func (c *conn) keepFlowing() {
 	for f := &c.flow; f.busy() && c.held.loan.bytes == 0; {
@@ -355,22 +283,12 @@ func (c *conn) sendReplies() {
 	}
 }
 
-// inputFits reports that receive would not put the command in hand aside, which must not be interrupted.
-func (c *conn) inputFits() bool {
-	size := cap(c.stream.buf)
-	return len(c.stream.unread()) < size || size < crowdedReadBytes || c.held.input.raiseTo(2*size)
-}
-
 // advance takes in the flights that have ended, writes the replies that are due, and starts what can
 // start. With gather, writes may wait for company, and it returns until when. Otherwise it returns zero.
 //
 // Invariant: afterwards a busy flow has a flight, or writes that wait.
 func (c *conn) advance(gather bool) (startAt shard.Instant) {
-	f := &c.flow
-	f.mu.Lock()
-	finished := f.finished
-	f.finished = nil
-	f.mu.Unlock()
+	finished := c.flow.takeFinished()
 	for _, p := range finished {
 		prefetch.Object(p)
 	}
@@ -446,171 +364,6 @@ func (c *conn) dropFlow() {
 	}
 	clear(f.tracks)
 	f.ready = nil
-}
-
-// startFlights starts the ready tracks that there is room for, and returns when the first of those that gather will start.
-func (c *conn) startFlights(gather bool) (startAt shard.Instant) {
-	f, now := &c.flow, clock.Now()
-	var writes []*flight
-	ready, left := f.ready, f.ready[:0]
-	for _, t := range ready {
-		first, at := t.waiting[0], shard.Instant(0)
-		if gather && first.writes() {
-			at = c.gatherUntil(first.of, now)
-		}
-		switch {
-		case at > now && (startAt == 0 || at < startAt):
-			startAt = at
-		case at > now, f.flights > 0 && c.waitsForFlights(first.job):
-		default:
-			jobs := c.nextRequest(t, len(t.waiting))
-			if !slices.ContainsFunc(jobs, (*job).writes) {
-				go c.newFlight(t, jobs).fly()
-				continue
-			}
-			if len(writes) == 0 {
-				c.checkPresence()
-			}
-			writes = append(writes, c.newFlight(t, jobs))
-			continue
-		}
-		left = append(left, t)
-	}
-	clear(ready[len(left):])
-	f.ready = left
-	c.startWrites(writes, false)
-	return startAt
-}
-
-// waitsForFlights reports that a job may not start beside those that are under way.
-func (c *conn) waitsForFlights(j *job) bool {
-	f := &c.flow
-	if j.writes() && c.order == acrossShards || j.rows() > 0 && f.rows >= maxFlowRows {
-		return true
-	}
-	return !j.writes() && f.flights >= maxServerFlights/max(1, int(c.server.deepFlows.Load()))
-}
-
-func (c *conn) startWrites(flights []*flight, insist bool) {
-	flights = c.claimWrites(flights, insist)
-	for _, p := range flights {
-		if !p.startPooled(len(flights) > 1) {
-			go p.fly()
-		}
-	}
-}
-
-// gatherUntil returns how long a write should wait for the rest of its pipeline, or zero.
-func (c *conn) gatherUntil(write *ticket, now shard.Instant) shard.Instant {
-	commit := time.Duration(c.server.commitTime.Load())
-	if !c.presence.backlogged && commit < slowCommit {
-		return 0
-	}
-	quiet := min(max(commit/quietShare, leastQuiet), mostQuiet)
-	return min(now.Add(quiet-c.flow.quiet), write.arrival.Add(max(commit/gatherShare, 2*leastQuiet)))
-}
-
-// lendToFirst runs what is left of the first command, if only a lack of room holds it up, and reports whether it did.
-func (c *conn) lendToFirst() bool {
-	f := &c.flow
-	if !f.busy() {
-		return false
-	}
-	first, rows := f.queue[0], 0
-	var lacking []*track
-	for _, j := range first.jobs {
-		if t := f.tracks[j.shard]; t != nil && t.lacking && t.waiting[0].job == j {
-			lacking, rows = append(lacking, t), rows+j.rows()
-		}
-	}
-	if len(lacking) < first.open {
-		return false
-	}
-	c.borrow(min(c.held.usual*rows, maxSpreadBytes))
-	first.borrowed = true
-	for _, t := range lacking {
-		if t.waiting[0].writes() {
-			c.checkPresence()
-			c.startWrites(nil, true) // This one may have to wait for a claim that waits for those.
-		}
-		if c.done {
-			return false
-		}
-		p := c.newFlight(t, c.nextRequest(t, 1))
-		if p.lane.held = &c.held; p.writes {
-			c.claimWrites([]*flight{p}, true)
-		}
-		p.run()
-		c.finish(p)
-	}
-	return true
-}
-
-// listen waits in receive for input, for the end of a flight, or until a time that is not zero. It reports
-// whether input has arrived, and whether more may.
-func (c *conn) listen(until shard.Instant, receive func() error) (arrived, more bool) {
-	f, socket, began := &c.flow, c.stream.socket, clock.Now()
-	if !c.closing() && !c.awaitInput(until) {
-		c.presence.readAt = clock.Now()
-		f.quiet += c.presence.readAt.Sub(began)
-		return false, true
-	}
-	if until != 0 {
-		_ = socket.SetReadDeadline(time.Now().Add(until.Sub(began)))
-	}
-	defer func() { _ = socket.SetReadDeadline(time.Time{}) }()
-	if c.closing() { // After the deadline, which may have replaced that of Close.
-		return false, false
-	}
-	if !f.setListening(true) {
-		return false, true
-	}
-	c.pause()
-	err := receive()
-	f.setListening(false)
-	c.presence.readAt = clock.Now()
-	f.quiet += c.presence.readAt.Sub(began)
-	if err == nil {
-		f.quiet = 0
-		return true, true
-	}
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return false, true
-	}
-	c.judgeHangUp(err)
-	return false, false
-}
-
-// awaitInput is the wait of listen without a read, which spares a system call and an interruption for each
-// flight. It reports whether a read should follow. That is so at once for a socket that package poll does not watch.
-func (c *conn) awaitInput(until shard.Instant) bool {
-	f, s := &c.flow, &c.stream
-	f.inputCame.Store(false)
-	if len(s.next)+s.backlog.size() > 0 || !link.Notify(s.socket, f.noteInput) {
-		return true
-	}
-	c.pause()
-	f.awaitNews(until)
-	came := f.inputCame.Load()
-	link.Forget(s.socket)
-	return came
-}
-
-// setListening reports that no flight has ended unnoticed.
-func (f *flow) setListening(on bool) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.listening = on && len(f.finished) == 0
-	return len(f.finished) == 0
-}
-
-// noteCommit follows how long a write usually takes. A lost update does no harm.
-func (s *Server) noteCommit(took time.Duration) {
-	const weight = 8
-	if usual := s.commitTime.Load(); usual != 0 {
-		took = time.Duration(usual + (int64(took)-usual)/weight)
-	}
-	s.commitTime.Store(int64(took))
 }
 
 // runInFlow runs a command that need not hold up those behind it, and reports whether it was one.

@@ -70,26 +70,34 @@ func count(t *testing.T, argv ...string) (rounds *atomic.Int64, stop func()) {
 	}
 }
 
-func countWithGoRedis(t *testing.T, addr string) (rounds *atomic.Int64, stop func()) {
-	client, ctx := redis.NewClient(&redis.Options{Addr: addr}), t.Context()
+// countCalls is count for a function, which reports whether it may go on.
+func countCalls(round func(number int64) bool) (rounds *atomic.Int64, stop func()) {
 	var done atomic.Bool
 	var running sync.WaitGroup
 	rounds = new(atomic.Int64)
 	running.Go(func() {
-		defer client.Close()
-		for ; !done.Load(); rounds.Add(1) {
-			key, want := fmt.Sprint("go-", rounds.Load()%testShards), rounds.Load()/testShards+1
-			sum, err := client.Incr(ctx, key).Result()
-			if seen := client.Get(ctx, key).Val(); sum != want || seen != fmt.Sprint(want) {
-				t.Errorf("go-redis counted %d, %v, and read %q; want %d", sum, err, seen, want)
-				return
-			}
+		for !done.Load() && round(rounds.Load()) {
+			rounds.Add(1)
 		}
 	})
 	return rounds, func() {
 		done.Store(true)
 		running.Wait()
 	}
+}
+
+func countWithGoRedis(t *testing.T, addr string) (rounds *atomic.Int64, stop func()) {
+	client, ctx := redis.NewClient(&redis.Options{Addr: addr}), t.Context()
+	t.Cleanup(func() { _ = client.Close() })
+	return countCalls(func(round int64) bool {
+		key, want := fmt.Sprint("go-", round%testShards), round/testShards+1
+		sum, err := client.Incr(ctx, key).Result()
+		if seen := client.Get(ctx, key).Val(); sum != want || seen != fmt.Sprint(want) {
+			t.Errorf("go-redis counted %d, %v, and read %q; want %d", sum, err, seen, want)
+			return false
+		}
+		return true
+	})
 }
 
 // keeper takes what count returns.

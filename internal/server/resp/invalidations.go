@@ -32,6 +32,10 @@ type source struct {
 	target   atomic.Pointer[inbox]
 	own      *inbox
 	redirect int64 // Guarded by the target.
+
+	// These bound the keys that it names.
+	within    atomic.Pointer[shard.Confinement] // That of the tracker's token.
+	spansTags atomic.Bool                       // Some prefix of its broadcast has no whole tag.
 }
 
 // inbox returns the connection's, which any goroutine may make.
@@ -49,6 +53,12 @@ func (in *inbox) ready() {
 	if s := in.reader.Load(); s != nil {
 		s.Ready()
 	}
+}
+
+func (in *inbox) allSources() []*source {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return slices.Clone(in.sources)
 }
 
 func (in *inbox) isClosed() bool {
@@ -100,6 +110,7 @@ func (c *conn) inboxFor(id int64) (*inbox, *wire.Refusal) {
 func (c *conn) startTracking() {
 	c.becomeSubscriber()
 	s := &source{own: c.card.inbox()}
+	s.within.Store(c.login.within)
 	s.client = c.server.tracked.Open(func() { s.target.Load().ready() })
 	c.tracker = &tracker{Client: s.client, source: s}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -26,7 +27,7 @@ func (c *client) withKeys(name string, keys []string) string {
 
 func TestACommandTakesAHundredThousandKeys(t *testing.T) {
 	keys := manyKeys(100_000)
-	for _, setting := range []string{"READONLY", "READWRITE", "SELECT 3"} {
+	for _, setting := range []string{"READONLY", "READWRITE"} {
 		f := newFake()
 		_, addr := f.serve(t, Options{Level: atLevel(shard.Level5)})
 		c := dial(t, addr)
@@ -49,6 +50,74 @@ func TestACommandTakesAHundredThousandKeys(t *testing.T) {
 		c.send(encode(append([]string{"UNLINK"}, keys...)...) + encode("SET", keys[0], "later") + encode(append([]string{"TOUCH"}, keys...)...))
 		c.expect("a pipeline", strings.Join(c.receiveMany(3), " "), ":5 +OK :1")
 	}
+}
+
+// A writer keeps setting the first key and the last together, and each command must find both alike.
+func TestACommandWithManyKeysIsAtomicInANumberedDatabase(t *testing.T) {
+	t.Parallel()
+	cluster, keys := startWithGateway(t), manyKeys(shard.MaxDatabaseKeys)
+	writer, stopped := goRedisAt(t, cluster.Nodes[1].RESP).Conn(), make(chan struct{})
+	noError(t, writer.Select(t.Context(), 3).Err())
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	defer close(stopped)
+	writing.Go(func() {
+		for n := 0; ; n++ {
+			select {
+			case <-stopped:
+				return
+			default:
+				writer.MSet(t.Context(), keys[0], n, keys[len(keys)-1], n) // Whatever its outcome, they stay alike.
+			}
+		}
+	})
+	for _, addr := range []string{cluster.Nodes[0].RESP, cluster.Gateways[0].RESP} {
+		for _, mode := range []string{"READONLY", "READWRITE"} {
+			c := dial(t, addr)
+			c.play("SELECT 3 => +OK\n" + mode + " => +OK")
+			for range 3 {
+				eventually(t, "the keys are written", func() bool { return c.do("EXISTS %s", keys[0]) == ":1" })
+				values := strings.Fields(strings.Trim(c.withKeys("MGET", keys), "[]"))
+				if len(values) != len(keys) || values[0] != values[len(keys)-1] || values[0] == "$-1" {
+					t.Fatalf("MGET gave %d values, from %s to %s", len(values), values[0], values[len(values)-1])
+				}
+				c.expect("EXISTS", c.withKeys("EXISTS", keys), ":2")
+				c.expect("DEL", c.withKeys("DEL", keys), ":2")
+			}
+		}
+	}
+}
+
+func TestANumberedDatabaseRefusesWhatItCannotDoAtOnce(t *testing.T) {
+	f, keys := newFake(), manyKeys(shard.MaxDatabaseKeys+1)
+	_, addr := f.serve(t, Options{Level: atLevel(shard.Level5)})
+	c, home := dial(t, addr), shard.OfTag(shard.Database(3).Tag(), testShards)
+	c.play("SELECT 3 => +OK\nMSET key:0 a key:8000 b key:9999 c => +OK\nSET large " + strings.Repeat("v", 10_000) + " => +OK")
+	before := f.Applied(home)
+	const refusal = "-TOOLARGE in a numbered database a command is atomic...send the keys in several commands..."
+	for name := range strings.FieldsSeq("MGET EXISTS TOUCH DEL UNLINK") {
+		c.expect(name, c.withKeys(name, keys), refusal)
+	}
+	c.expect("large values", c.withKeys("MGET", slices.Repeat([]string{"large"}, 1500)), refusal)
+	c.expect("long keys", c.withKeys("DEL", slices.Repeat([]string{strings.Repeat("k", 410)}, shard.MaxDatabaseKeys)), refusal)
+	c.expect("as many as it may", c.withKeys("UNLINK", keys[:shard.MaxDatabaseKeys]), ":3")
+	if entries := f.Applied(home) - before; entries != 1 {
+		t.Errorf("the commands made %d entries", entries)
+	}
+}
+
+func TestAFullDiskTakesADeleteOfManyKeys(t *testing.T) {
+	f := newFake()
+	f.intercept = func(req *wire.Request) *wire.Refusal {
+		if slices.ContainsFunc(req.Write.Ops, shard.Op.Adds) {
+			return wire.Refuse(wire.Overloaded, "the disk is full")
+		}
+		return nil
+	}
+	_, addr := f.serve(t, Options{Level: atLevel(shard.Level5)})
+	c := dial(t, addr)
+	c.play("SELECT 3 => +OK")
+	c.expect("UNLINK", c.withKeys("UNLINK", manyKeys(2000)), ":0")
 }
 
 func TestADeleteThatFailsHalfwaySaysSo(t *testing.T) {

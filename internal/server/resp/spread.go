@@ -17,12 +17,17 @@ var errSpreadTooLarge = wire.Refuse(wire.TooLarge, "the values have more than %d
 // startSpread answers a plain read whose keys lie in several shards.
 func (c *conn) startSpread(s step) {
 	c.answerSpread(s.keys, readOptions{maxAge: c.view.plainAge(), shared: !c.view.readOnly}, func(o *output, found []result) {
-		all := result{rows: make([]shard.Row, len(found))}
-		for i := range found {
-			all.rows[i] = found[i].rows[0]
-		}
-		s.answer(o, &all)
+		s.answer(o, &result{rows: rowsOf(found)})
 	})
+}
+
+// rowsOf takes results with one row each.
+func rowsOf(found []result) []shard.Row {
+	rows := make([]shard.Row, len(found))
+	for i := range found {
+		rows[i] = found[i].rows[0]
+	}
+	return rows
 }
 
 // answerSpread answers a read of keys in any shards. reply gets a result with one row for each key.
@@ -77,7 +82,7 @@ func errManyKeys(keys int) *wire.Refusal {
 
 // planSpread is splitByShard, or returns why the read is bad.
 func (c *conn) planSpread(keys [][]byte, options readOptions) (jobs, owners []*job, _ *wire.Refusal) {
-	if len(keys) > shard.MaxBatchKeys {
+	if len(keys) > shard.MaxBatchKeys && !options.manyKeys {
 		return nil, nil, errManyKeys(len(keys))
 	}
 	if jobs, owners = c.splitByShard(keys, options); len(jobs) > 1 && options.after != 0 {

@@ -21,6 +21,8 @@ type step struct {
 	anywhere bool
 	// sourceBytes is the size of a script that the client has named by its digest.
 	sourceBytes int
+	// furtherWrites is how many keys count against a quota, beyond one for each op.
+	furtherWrites int
 
 	// These come from a command.Plan. If planned is set, it takes the place of reply.
 	planned     func(*command.Writer, command.Found)
@@ -93,6 +95,9 @@ func (s *step) home(shards int) (shard.ID, bool) {
 func (s *step) check(id shard.ID, shards int) *wire.Refusal {
 	if slices.ContainsFunc(s.keys, func(key []byte) bool { return shard.Of(key, shards) != id }) {
 		return errCrossShard
+	}
+	if len(s.keys) > shard.MaxBatchKeys {
+		return errManyKeys(len(s.keys))
 	}
 	var bad *wire.Refusal
 	if len(s.keys) > 0 {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/net/poll"
 )
 
@@ -32,13 +33,14 @@ type stream struct {
 	socket net.Conn
 	buf    []byte // buf[start:] is received and not yet used.
 	start  int
-	filled bool // The last read left no room, so more is probably waiting.
+	filled bool // More input is probably waiting behind what the last fill took.
 	loaded bool // buf is one command from a spool, and has a loan.
 
 	received      offset        // Taken from the socket.
 	next          []byte        // Came with the end of that command.
 	replies       spool         // Written during a loan.
 	backlog       spool         // The rescuer's, while there is one.
+	chunkFilled   bool          // The last readAhead left no room, so TLS may hold more, which the kernel does not show.
 	serverBacklog *atomic.Int64 // Bytes in all backlogs.
 	toldOfStalls  bool          // The socket calls noteStall, and only for a write that waits.
 	impatient     bool          // A read returns nothing where it would wait.
@@ -61,7 +63,7 @@ func (s *stream) unread() []byte { return s.buf[s.start:] }
 
 // cursor returns the offset of what is unread.
 func (s *stream) cursor() offset {
-	return s.received - offset(len(s.unread())+len(s.next)+s.backlog.size())
+	return s.received - offset(len(s.unread())+s.aheadBytes())
 }
 
 // fill waits for more input. It moves what is unread. Only one large command
@@ -78,12 +80,26 @@ func (s *stream) fill(limit int) error {
 	}
 	s.buf, s.start = append(s.buf[:0], unread...), 0
 
+	wasAhead := s.aheadBytes() > 0
 	n, err := s.read(s.buf[len(s.buf):cap(s.buf)])
 	s.buf = s.buf[:len(s.buf)+n]
-	if s.filled = len(s.buf) == cap(s.buf) || s.run > 0 && s.backlog.size() == 0; n > 0 {
+	s.filled = len(s.buf) == cap(s.buf) || s.backlog.size() == 0 && s.socketHasMore(n, wasAhead)
+	if n > 0 {
 		return nil
 	}
 	return err
+}
+
+// aheadBytes returns how much input has been taken from the socket, and has yet to come into buf.
+func (s *stream) aheadBytes() int { return len(s.next) + s.backlog.size() }
+
+// socketHasMore follows a read of n bytes that left room. Only a small read of the socket itself shows that this is empty.
+// Input that was read ahead ends wherever that reading was interrupted, and a read over TLS ends with the buffer of its records.
+func (s *stream) socketHasMore(n int, wasAhead bool) bool {
+	if s.run > 0 || wasAhead && s.chunkFilled {
+		return true
+	}
+	return (wasAhead || n >= crowdedReadBytes) && link.Unread(s.socket) > 0
 }
 
 // read takes input from wherever the oldest is.
@@ -233,17 +249,20 @@ func (s *stream) gather(span time.Duration, limit int) bool {
 
 // arrives reports whether there is more input within a time, and keeps it for fill.
 func (s *stream) arrives(within time.Duration) bool {
-	if len(s.next)+s.backlog.size() == 0 {
+	if s.aheadBytes() == 0 {
 		_ = s.socket.SetReadDeadline(time.Now().Add(within))
 		_ = s.readAhead(make([]byte, minReadBytes))
 		_ = s.socket.SetReadDeadline(time.Time{})
 	}
-	return len(s.next)+s.backlog.size() > 0
+	return s.aheadBytes() > 0
 }
 
 // readAhead moves input to the backlog. If an error lasts, fill meets it again.
 func (s *stream) readAhead(chunk []byte) error {
 	n, err := s.readSocket(chunk)
+	if n > 0 {
+		s.chunkFilled = n == len(chunk)
+	}
 	return cmp.Or(s.keep(chunk[:n]), err)
 }
 

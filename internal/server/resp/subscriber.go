@@ -120,6 +120,10 @@ func (c *conn) writeMessages() {
 	}
 }
 
+func (s *subscriber) confineTo(within *shard.Confinement) {
+	s.confined.Store(!within.HasChannel([]byte(invalidationChannel)))
+}
+
 // allowed leaves out the messages that the token may not see.
 func (s *subscriber) allowed(all []*pubsub.Message) []*pubsub.Message {
 	foreign := func(m *pubsub.Message) bool { return m.Channel.Name == invalidationChannel }

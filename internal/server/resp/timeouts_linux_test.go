@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/link"
+	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -64,6 +65,51 @@ func TestAPipelineStopsWhenItsClientTimesOut(t *testing.T) {
 			}()
 			if u.accept().serve(); !closed || late.Load() > test.mayStart {
 				t.Errorf("%d writes started after the hang-up (%v)", late.Load(), closed)
+			}
+		})
+	}
+}
+
+// piecemeal gives so many bytes at most in one read, as a connection with TLS does.
+type piecemeal struct {
+	*net.TCPConn
+	most int
+}
+
+func (p piecemeal) Read(into []byte) (int, error) {
+	return p.TCPConn.Read(into[:min(len(into), p.most)])
+}
+
+func TestABatchWithRoomToSpareMayNotBeThePipelinesLast(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ mostRead, readAhead int }{
+		"some was read ahead":           {mostRead: maxReadBytes, readAhead: 1000},
+		"less than was asked for":       {mostRead: 500, readAhead: 1000},
+		"a read takes only some pieces": {mostRead: crowdedReadBytes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			u, pipeline := newUnserved(t, Options{}), transactions(1700, 1, "a")
+			u.send(pipeline)
+			eventually(t, "the pipeline has come", func() bool { return link.Unread(u.socket) == len(pipeline) })
+			c := newConn(u.server, piecemeal{u.socket.(*net.TCPConn), test.mostRead}, 1)
+			c.stream.buf = make([]byte, 0, 2*crowdedReadBytes)
+			takeBatch := func() (owedSince shard.Instant) {
+				if test.readAhead > 0 && c.stream.readAhead(make([]byte, test.readAhead)) != nil || c.receive() != nil {
+					t.Fatal("the input has ended")
+				}
+				c.beginBatch()
+				c.stream.start = len(c.stream.buf)
+				return c.presence.owedSince
+			}
+			began := takeBatch()
+			for link.Unread(u.socket) > 0 {
+				if takeBatch() != began {
+					t.Fatalf("the client's wait began anew after %d of %d bytes", c.stream.received, len(pipeline))
+				}
+			}
+			u.send("PING\r\n")
+			if takeBatch() == began {
+				t.Error("a later command counts as part of the pipeline")
 			}
 		})
 	}

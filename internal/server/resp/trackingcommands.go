@@ -148,10 +148,11 @@ func (c *conn) broadcastIn(database shard.Database, prefixes args) (bad *wire.Re
 	if c.login.within != nil {
 		return wire.ErrOutside(c.login.within)
 	}
-	for _, start := range starts {
-		if shard.Tag(start) == nil && !c.login.rights.ReadsShards() {
+	if slices.ContainsFunc(starts, func(start []byte) bool { return shard.Tag(start) == nil }) {
+		if !c.login.rights.ReadsShards() {
 			return wire.ErrWide
 		}
+		c.tracker.source.spansTags.Store(true)
 	}
 	ctx, cancel := context.WithTimeout(c.server.ctx, c.server.opts.Timeout)
 	defer cancel()

@@ -12,4 +12,16 @@
 //  4. redis.call goes to command.Script (redis.go), and replies.go converts between RESP and Lua.
 //
 // Machines are used again, so everything that outlives a script is read-only. See journal/scripts.md.
+//
+// # What differs from Valkey
+//
+//   - These are absent: the table arg in a function with ..., coroutine, load, string.dump, cjson.new and SCRIPT DEBUG.
+//     redis.log writes nothing, and redis.set_repl takes only REPL_ALL.
+//   - cjson has only the settings encode_number_precision and encode_sparse_array, which last for one script.
+//   - pairs follows the order in which the keys were added, and so does cjson.encode.
+//   - The clock of TIME has milliseconds. Within one, the scripts of a node get microseconds that count upward, so no
+//     two see the same time.
+//   - A constant -0 keeps its sign, and the last digit of math.exp, math.sin and the like may differ. Lua's own errors,
+//     such as for indexing nil, have other words.
+//   - A script may nest 1,000 calls, 60 of pcall, and 12 metatables in a chain. No pcall catches the error of a limit.
 package script

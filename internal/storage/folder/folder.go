@@ -1,8 +1,3 @@
-// Package folder owns a node's data folder: whose it is, who is using it, and
-// which of the node's earlier boots it can still vouch for (S9).
-//
-// A node starts in this order: Open, Bind, open the state and the log (which
-// may call EraseBoots), OpenNote, NewBoot.
 package folder
 
 import (

@@ -75,6 +75,9 @@ func (v *View) Row(key []byte) shard.Row {
 	return shard.Row{}
 }
 
+// Failed reports that the view gives nothing more, so that a walk may have ended early.
+func (v *View) Failed() bool { return v.err != nil }
+
 // Keep copies an answer into the arena.
 func (v *View) Keep(answer []byte) []byte {
 	if v.arena.outgrows(len(answer)) {

@@ -1,7 +1,3 @@
-// Package volume keeps a node alive on a disk that runs out of room. It measures the
-// free space, so that writes can be refused in time. It holds a little back in a reserve
-// file, in case another program takes the rest. And it lets a write that finds no room
-// wait for some, where it would otherwise stop the node.
 package volume
 
 import (

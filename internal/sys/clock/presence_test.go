@@ -61,8 +61,8 @@ func TestTheHypervisorsCounterIsReadAfreshEachTime(t *testing.T) {
 func TestTheLogSaysWhetherTheHypervisorIsHeard(t *testing.T) {
 	for unusable, want := range map[error]string{
 		nil:              `INFO msg="the hypervisor will tell`,
-		os.ErrNotExist:   `INFO msg="only the clocks`,
-		os.ErrPermission: `WARN msg="only the clocks`,
+		os.ErrNotExist:   `INFO msg="no hypervisor's device`,
+		os.ErrPermission: `WARN msg="no hypervisor's device`,
 	} {
 		var log strings.Builder
 		logHypervisor(slog.New(slog.NewTextHandler(&log, nil)), unusable)

@@ -52,7 +52,7 @@ func openVMClock(path string) (vmClock, error) {
 func LogHypervisor(logger *slog.Logger) { logHypervisor(logger, errNoHypervisor) }
 
 func logHypervisor(logger *slog.Logger, unusable error) {
-	const without = "only the clocks can show that this machine was resumed from a snapshot"
+	const without = "no hypervisor's device can be read, which matters only if you ever resume this machine from a snapshot of its memory"
 	switch {
 	case unusable == nil:
 		logger.Info("the hypervisor will tell if this machine is resumed from a snapshot", "device", vmClockPath)

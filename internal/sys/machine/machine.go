@@ -1,4 +1,3 @@
-// Package machine tells which machine a process runs on, also from inside a container, and how much of it the process may use.
 package machine
 
 import (

@@ -1,8 +1,3 @@
-// Package faults breaks a cluster on this machine while a workload runs.
-//
-// It stays within the fault model: a fault begins only when every shard has three
-// live members, and leaves every confirmed write on some disk. It asks nodes for
-// their status to aim, to wait and to follow epochs, never to judge an answer.
 package faults
 
 import (
