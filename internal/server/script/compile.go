@@ -147,10 +147,19 @@ func compileChunk(source []byte, spend func(visits int) bool) (_ *lua.FunctionPr
 		return nil, errStopped
 	}
 	main, err := lua.Compile(tree, chunkName)
-	if err == nil {
-		trim(main)
+	if err != nil {
+		return nil, err
 	}
-	return main, err
+	if isTooLong(main) {
+		return nil, fmt.Errorf("%s: control structure too long", chunkName)
+	}
+	trim(main)
+	return main, nil
+}
+
+// isTooLong reports a function in which a jump may have overflowed, which the compiler does not check.
+func isTooLong(f *lua.FunctionProto) bool {
+	return len(f.Code) >= 1<<17 || slices.ContainsFunc(f.FunctionPrototypes, isTooLong)
 }
 
 func syntaxError(bad *parse.Error, source []byte) error {

@@ -11,7 +11,7 @@
 //     msgpack.go, bits.go and structs.go charge their work before they do it, and none reaches the system.
 //  4. redis.call goes to command.Script (redis.go), and replies.go converts between RESP and Lua.
 //
-// Machines are used again, so everything that outlives a script is read-only. See journal/scripts.md.
+// Each run has a machine of its own, so no script leaves anything that another can see. See journal/scripts.md.
 //
 // # What differs from Valkey
 //

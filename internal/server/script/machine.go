@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
 	lua "github.com/yuin/gopher-lua"
@@ -20,19 +19,24 @@ type Interpreter struct {
 
 	scriptBytes int
 	programs    *Cache[*program]
-	machines    sync.Pool
 	lastMoment  atomic.Int64 // In microseconds.
 }
 
 // New returns an interpreter in which one script may allocate scriptBytes, and compiled ones take cacheBytes.
 func New(scriptBytes, cacheBytes int) *Interpreter {
-	in := &Interpreter{scriptBytes: scriptBytes, programs: NewCache[*program](cacheBytes)}
-	in.machines.New = func() any { return newMachine(in) }
-	return in
+	return &Interpreter{scriptBytes: scriptBytes, programs: NewCache[*program](cacheBytes)}
 }
 
 // Run implements command.Interpreter.
 func (in *Interpreter) Run(request *command.Script) {
+	defer func() {
+		if problem := recover(); problem != nil {
+			request.Stop()
+			if in.OnBug != nil {
+				in.OnBug(fmt.Errorf("%v", problem))
+			}
+		}
+	}()
 	p, cached := in.programs.Get(request.Source)
 	if !cached {
 		if p = compile(request.Source, request); p == nil {
@@ -45,9 +49,7 @@ func (in *Interpreter) Run(request *command.Script) {
 		return
 	}
 	request.ReadOnly = request.ReadOnly || p.readOnly
-	m := in.machines.Get().(*machine)
-	m.run(request, p)
-	in.machines.Put(m)
+	newMachine(in).run(request, p)
 }
 
 // moment turns a time in milliseconds into one in microseconds that no other script has had.

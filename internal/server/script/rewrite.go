@@ -129,6 +129,14 @@ func (r *rewriter) statement(block []ast.Stmt, statement ast.Stmt) []ast.Stmt {
 	case *ast.GenericForStmt:
 		r.expressions(s.Exprs)
 		s.Stmts = r.loop(s, s.Names, s.Stmts, nil)
+		// The compiler would fill only as many of the three as the loop has names.
+		three := at(s, &ast.LocalAssignStmt{Names: []string{"(f)", "(s)", "(c)"}, Exprs: s.Exprs})
+		three.SetLastLine(0)
+		s.Exprs = nil
+		for _, name := range three.Names {
+			s.Exprs = append(s.Exprs, at(s, &ast.IdentExpr{Value: name}))
+		}
+		statement = at(s, &ast.DoBlockStmt{Stmts: []ast.Stmt{three, s}})
 	case *ast.ReturnStmt:
 		r.expressions(s.Exprs)
 		if last := len(s.Exprs) - 1; last > 0 && hasManyValues(s.Exprs[last]) {
@@ -215,6 +223,12 @@ func (r *rewriter) store(target, value ast.Expr) ast.Stmt {
 		return callStatement(operate(t, opSet, t.Object, t.Key, value))
 	case *ast.IdentExpr:
 		if slices.Contains(r.locals, t.Value) {
+			switch v := value.(type) { // In parentheses, these would overwrite the locals above the target.
+			case *ast.FuncCallExpr:
+				v.AdjustRet = false
+			case *ast.Comma3Expr:
+				v.AdjustRet = false
+			}
 			return at(t, &ast.AssignStmt{Lhs: []ast.Expr{t}, Rhs: []ast.Expr{value}})
 		}
 	}
