@@ -25,11 +25,15 @@ func (c *Cursor) UnmarshalJSON(text []byte) error {
 
 func (s *Session) logs() *feed.Logs { return feed.New(s.client.router, func(error) {}) }
 
-// Cursor returns one that is past every write which was confirmed before the call. It waits for a shard that is down.
+// Cursor returns one that is past every write which was confirmed before the call. The session's later reads show
+// all that lies before it. It waits for a shard that is down.
 func (s *Session) Cursor(ctx context.Context) (*Cursor, error) {
 	at, err := s.logs().Now(ctx)
 	if err != nil {
 		return nil, err
+	}
+	for id, place := range at.Shards {
+		s.seen.Observe(ShardID(id), place.Position)
 	}
 	return &Cursor{*at}, nil
 }

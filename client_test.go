@@ -68,8 +68,8 @@ func testCluster(t *testing.T, gateways int) {
 		"Hashes": testHashes, "Lists": testLists, "Sets": testSets, "SortedSets": testSortedSets, "WrongTypes": testWrongTypes, "LargeCollections": testLargeCollections,
 		"CommandsOnStrings": testCommandsOnStrings,
 		"Databases":         testDatabases, "Scripts": testScripts,
-		"AFeedMirrorsACollection": testAFeedMirrorsACollection,
-		"MultiGet":                testMultiGet, "Scan": testScan, "ReadRule": testReadRule, "BadInput": testBadInput, "Async": testAsync,
+		"AFeedMirrorsACollection": testAFeedMirrorsACollection, "ACursorIsInItsSession": testACursorIsInItsSession,
+		"MultiGet": testMultiGet, "Scan": testScan, "ReadRule": testReadRule, "BadInput": testBadInput, "Async": testAsync,
 		"NoOptionCancelsAnother": testNoOptionCancelsAnother, "ExpirySurvivesBeingWrittenBack": testExpirySurvivesBeingWrittenBack,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, client) })
@@ -108,6 +108,14 @@ func testValues(t *testing.T, c *cascade.Client) {
 		if must(c.Delete(ctx, key)).Results[0] != 1 || must(c.Get(ctx, key)).Exists() {
 			t.Errorf("%.10q was not deleted", key)
 		}
+	}
+}
+
+func testACursorIsInItsSession(t *testing.T, c *cascade.Client) {
+	written, indexer := must(c.Put(t.Context(), "indexed", nil)), c.NewSession()
+	must(indexer.Cursor(t.Context()))
+	if got := indexer.Position(written.Shard); got < written.Position {
+		t.Errorf("its reads may be at position %d, and its cursor is past %d", got, written.Position)
 	}
 }
 

@@ -65,6 +65,15 @@ func (v Verb) Listens() bool { return v == Listen || ListenKeys <= v && v <= Lis
 // IsFeed reports that the verb reads the log from After on, and waits for news.
 func (v Verb) IsFeed() bool { return v == Follow || v.Listens() || v == Trace }
 
+// Shown returns the position that a session's later reads must reach, once it has had this answer to a read after a position.
+// That is zero for a feed which has not moved, since its answer only echoes the client's word.
+func (r *Response) Shown(verb Verb, after shard.Position) shard.Position {
+	if verb.IsFeed() && r.Position <= after {
+		return 0
+	}
+	return r.Position
+}
+
 // MaxClientFeeds is how many feeds may wait on one connection to a node or a gateway.
 const MaxClientFeeds = 24 << 10
 

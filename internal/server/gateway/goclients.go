@@ -204,7 +204,7 @@ func (c *goClient) pass(req *wire.Request, arrival shard.Instant) *wire.Refusal 
 		plan.Audience = route.Tell(c.outbox.conn, t.call)
 	}
 	p := sparePassed.Get().(*passed)
-	*p = passed{client: c, ticket: t, keys: keysOf(req), arrival: arrival}
+	*p = passed{client: c, ticket: t, keys: keysOf(req), after: req.After, arrival: arrival}
 	c.places.noteRouted(t.call, c.router.Submit(req, plan, p))
 	return nil
 }
@@ -225,6 +225,7 @@ type passed struct {
 	ticket
 	client  *goClient
 	keys    int
+	after   shard.Position
 	arrival shard.Instant
 	by      [1]shard.Member // Who answered.
 }
@@ -236,6 +237,9 @@ func (p *passed) Receive(r *route.Result) {
 	c.places.free(p.ticket)
 	if r.Err == nil || !errors.Is(r.Err, errWithdrawn) {
 		c.metrics.count(p.verb, p.keys, p.arrival, r.Err)
+	}
+	if r.Err == nil && p.verb.IsFeed() { // The router puts only reads and writes in a session.
+		c.session.Observe(r.Shard, out.Shown(p.verb, p.after))
 	}
 	switch {
 	case r.Err != nil:

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,7 +17,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // patience is a gateway's timeout that no stall of a busy machine uses up.
@@ -60,6 +63,39 @@ func TestAPoolOverGatewaysBeyondLoopbackReadsItsOwnWrites(t *testing.T) {
 		}
 		if got, err := pool[1].Get(ctx, "k").Int(); got != i || err != nil {
 			t.Fatalf("it read %d, %v after it had written %d", got, err, i)
+		}
+	}
+}
+
+func TestAGatewaysReadsShowWhatItsFeedsHaveShownAGoClient(t *testing.T) {
+	t.Parallel()
+	var shown, asked atomic.Uint64
+	router := dialRouter(t, startScripted(t, func(_ shard.NodeID, req *wire.Request, out *wire.Response) bool {
+		if out.Position = shard.Position(shown.Load()); req.Verb == wire.Get {
+			asked.Store(uint64(req.After))
+		} else {
+			out.Position = max(out.Position, req.After)
+		}
+		return true
+	}))
+	for _, test := range []struct {
+		verb               wire.Verb
+		after, shown, want shard.Position
+	}{
+		{wire.Follow, 3, 5, 5},
+		{wire.Listen, 0, 8, 8},    // The end of the log, which confirms a subscription.
+		{wire.Follow, 1000, 8, 8}, // The answer only echoes the client.
+	} {
+		shown.Store(uint64(test.shown))
+		feed := request(test.verb, troubled)
+		feed.After = test.after
+		for _, req := range []*wire.Request{feed, request(wire.Get, troubled)} {
+			if result := router.Do(t.Context(), req, route.Plan{Timeout: patience}); result.Err != nil {
+				t.Fatal(result.Err)
+			}
+		}
+		if got := shard.Position(asked.Load()); got != test.want {
+			t.Errorf("after %+v, a read asked for position %d", test, got)
 		}
 	}
 }

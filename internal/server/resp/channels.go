@@ -32,7 +32,7 @@ func (k channelKind) channel(name []byte) shard.Channel {
 	return shard.Channel{Name: string(name), Sharded: k == shardedChannels, Pattern: k == patterns}
 }
 
-func (k channelKind) appendChannels(channels []shard.Channel, names args) []shard.Channel {
+func (k channelKind) channels(names args) (channels []shard.Channel) {
 	for _, name := range names {
 		channels = append(channels, k.channel(name))
 	}
@@ -89,7 +89,7 @@ func (c *conn) countSubscribers(a args) {
 	var found []int
 	var bad *wire.Refusal
 	c.pause()
-	c.await(func() { found, bad = c.server.subscribers.Count(ctx, kind.appendChannels(nil, names)) })
+	c.await(func() { found, bad = c.server.subscribers.Count(ctx, kind.channels(names)) })
 	if bad != nil {
 		c.out.refusal(bad)
 		return
@@ -159,17 +159,38 @@ func (k channelKind) planPublish(_ *conn, a args) (step, *wire.Refusal) {
 	return step{ops: []shard.Op{op}, reply: func(o *output, r *result) { o.Integer(int64(o.hub.Subscribers(k.channel(a[1]), r.position))) }}, nil
 }
 
-// subscribe closes the connection if it fails for a passing cause. Some clients would take no note of the error, and all subscribe anew.
+// subscribe takes the commands of its name that follow it too, so that they share one round of proofs. Each still gets a reply of its own.
 func (k channelKind) subscribe(c *conn, a args) {
-	s, word := c.becomeSubscriber(), string(k)+"subscribe"
-	channels := k.appendChannels(nil, a[1:])
-	for next := new(parser); fitChannels(a) && c.takeAnother(word, next); {
-		channels = k.appendChannels(channels, next.args[1:])
+	c.becomeSubscriber()
+	each := [][]shard.Channel{k.channels(a[1:])}
+	for next := new(parser); fitChannels(a) && c.takeAnother(string(k)+"subscribe", next); {
+		each = append(each, k.channels(next.args[1:]))
 	}
-	if bad := c.mayListen(channels); bad != nil {
+	k.subscribeEach(c, each)
+}
+
+// subscribeEach answers some commands, given their channels. If they are refused together, it halves them until it knows which are.
+// It closes the connection if they fail for a passing cause. Some clients would take no note of the error, and all subscribe anew.
+func (k channelKind) subscribeEach(c *conn, each [][]shard.Channel) {
+	switch bad := k.subscribeTo(c, slices.Concat(each...)); {
+	case bad == nil:
+	case passing(bad) || len(each) == 1:
 		c.out.refusal(bad)
-		return
+		c.done = c.done || passing(bad)
+	default:
+		k.subscribeEach(c, each[:len(each)/2])
+		if !c.done {
+			k.subscribeEach(c, each[len(each)/2:])
+		}
 	}
+}
+
+// subscribeTo confirms all of some channels, or else returns why it has added none.
+func (k channelKind) subscribeTo(c *conn, channels []shard.Channel) *wire.Refusal {
+	if bad := c.mayListen(channels); bad != nil {
+		return bad
+	}
+	s := c.subscriber
 	s.confineTo(c.login.within)
 	c.midReply = true // No message may come before its channel's confirmation.
 	ctx, cancel := context.WithTimeout(c.server.ctx, c.server.opts.Timeout)
@@ -177,24 +198,24 @@ func (k channelKind) subscribe(c *conn, a args) {
 	var added []bool
 	var bad *route.Error
 	c.pause()
-	if c.await(func() { added, bad = s.Subscribe(ctx, channels) }); bad != nil {
-		c.out.refusal(&bad.Refusal)
-		c.done = c.done || passing(&bad.Refusal)
-		return
+	c.await(func() { added, bad = s.Subscribe(ctx, channels) })
+	if bad != nil {
+		return &bad.Refusal
 	}
 	for i, channel := range channels {
 		if added[i] {
 			s.counts[k]++
 		}
-		c.confirm(word, []byte(channel.Name), s.shownCount(k))
+		c.confirm(string(k)+"subscribe", []byte(channel.Name), s.shownCount(k))
 	}
+	return nil
 }
 
 func fitChannels(a args) bool {
 	return !slices.ContainsFunc(a, func(name []byte) bool { return len(name) > shard.MaxKeyBytes })
 }
 
-// takeAnother takes the next command in hand, if it is a good one with this name. So a pipeline of them shares one round of proofs.
+// takeAnother takes the next command in hand, if it is a good one with this name.
 func (c *conn) takeAnother(name string, next *parser) bool {
 	used, status := next.next(c.stream.unread())
 	if status != parsed || len(next.args) < 2 || !is(next.args[0], name) || !fitChannels(next.args) || !c.ownsChannels(next.args[1:]) {
@@ -206,7 +227,7 @@ func (c *conn) takeAnother(name string, next *parser) bool {
 
 func (k channelKind) unsubscribe(c *conn, a args) {
 	s, word := c.becomeSubscriber(), string(k)+"unsubscribe"
-	channels := k.appendChannels(nil, a[1:])
+	channels := k.channels(a[1:])
 	if len(channels) == 0 {
 		channels = slices.DeleteFunc(s.Channels(), func(c shard.Channel) bool { return kindOf(c) != k })
 	}

@@ -1,12 +1,17 @@
 package resp
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"strings"
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // subscriberScripts get the same replies from Valkey.
@@ -142,6 +147,38 @@ func tryLimitsOfSubscribers(t *testing.T, cluster *devcluster.Cluster, publisher
 			_, err := io.Copy(io.Discard, slow)
 			noError(t, err)
 		})
+	}
+}
+
+// denyingRouter refuses what would show names of every tag, as the nodes do to a gateway without that right.
+type denyingRouter struct{ *fakeCluster }
+
+func (d denyingRouter) Do(ctx context.Context, req *wire.Request, plan route.Plan) route.Result {
+	switch {
+	case req.IsWide():
+		return route.Result{Err: &route.Error{Refusal: *wire.ErrWide}}
+	case req.Interest.Listener != 0 && req.Interest.Base == req.Interest.Version:
+		<-ctx.Done()
+	}
+	return d.fakeCluster.Do(ctx, req, plan)
+}
+
+func TestEachSubscribeOfAPipelineGetsItsOwnReply(t *testing.T) {
+	f := newFake()
+	for _, opts := range []Options{
+		{Authorize: withoutTerms(func(string) auth.Access { return auth.ReadWrite })}, // The client's token lacks the right.
+		{Authorize: withoutTerms(func(string) auth.Access { return auth.Admin })},
+	} {
+		opts.Level, opts.Router, opts.Local = atLevel(shard.Level5), denyingRouter{f}, noCopy{}
+		_, addr := f.serveGateway(t, opts)
+		dial(t, addr).playAtOnce(`
+			AUTH any                         => +OK
+			SUBSCRIBE __keyevent@0__:expired => -NOPERM ...
+			SUBSCRIBE orders                 => ['subscribe' 'orders' :1]
+			SUBSCRIBE __keyevent@0__:expired => -NOPERM ...
+			SUBSCRIBE news                   => ['subscribe' 'news' :2]
+			SUBSCRIBE sport                  => ['subscribe' 'sport' :3]
+			PING                             => ['pong' '']`)
 	}
 }
 

@@ -60,36 +60,6 @@ func (b *backend) mayHaveDeleted(ctx context.Context, v *view, key []byte, since
 	})
 }
 
-// markChanged marks the reads whose rows may have changed since a position. They have shared a request, and so
-// share one search. It is for a gateway, which is not shown the deletions of other keys.
-func (b *backend) markChanged(ctx context.Context, v *view, reads []*job, since shard.Position) {
-	s := search{shard: reads[0].shard, after: since}
-	for _, j := range reads {
-		farBack := j.result.position > since+maxSearchedEntries
-		j.recent = slices.ContainsFunc(j.result.rows, func(row shard.Row) bool { return row.Version > since || farBack && !row.Exists() })
-		for i, row := range j.result.rows {
-			if !j.recent && !row.Exists() {
-				s.keys, s.through = append(s.keys, j.keys()[i]), max(s.through, j.result.position)
-			}
-		}
-	}
-	mark := func(changed func(*job) bool) {
-		for _, j := range reads {
-			j.recent = j.recent || changed(j)
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, b.timeout)
-	defer cancel()
-	if b.searchLog(ctx, v, s, func(at shard.Position, effect shard.Effect) bool {
-		mark(func(j *job) bool { return at <= j.result.position && shard.NewKeySet(j.keys()).ChangedBy(effect) })
-		return true
-	}) != nil {
-		mark(func(j *job) bool {
-			return slices.ContainsFunc(j.result.rows, func(row shard.Row) bool { return !row.Exists() })
-		})
-	}
-}
-
 // add takes the entries that come directly after through.
 func (d *deletions) add(entries []shard.Entry) {
 	for _, entry := range entries {

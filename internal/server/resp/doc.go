@@ -15,6 +15,8 @@
 // commands or a hang-up (listen.go, wakeups.go). A command that blocks is an ordinary one that is tried again when it
 // is woken (blocking.go).
 //
+// Either way, readorder.go alone places a linearizable read among those around it, by the dates of readdates.go.
+//
 // Other files bound memory (memory.go), keep a write that its client has given up from landing late (abandoned.go,
 // leavers.go), and end connections in a planned stop (lastcall.go).
 //

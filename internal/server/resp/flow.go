@@ -373,8 +373,8 @@ func (c *conn) runInFlow(cmd *handler, a args) bool {
 	}
 	switch cmd.name {
 	case "cs.token": // It covers the commands before it.
-		a = a.clone()
-		c.push(&ticket{reply: func(*output) { cmd.run(c, a) }})
+		only := c.shardsOf(a[1:]) // A SELECT behind it does not wait for the flow.
+		c.push(&ticket{reply: func(*output) { c.replyToken(only) }})
 	case "cs.resume": // It binds the commands behind it.
 		written := len(c.out.Buf)
 		cmd.run(c, a)

@@ -85,7 +85,7 @@ func TestAGatewayTellsWhichMissWasJustDeleted(t *testing.T) {
 	for i := range reads {
 		reads[i] = &job{shard: shardOfA, step: step{keys: [][]byte{fmt.Append(nil, "{a}", i)}}, result: result{position: 2, rows: make([]shard.Row, 1)}}
 	}
-	b.markChanged(t.Context(), new(view), reads, 1)
+	b.markRecentBySearch(t.Context(), new(view), reads, 1)
 	for i, j := range reads {
 		if j.recent != (i == 1) {
 			t.Errorf("read %d is recent: %t", i, j.recent)

@@ -32,7 +32,7 @@ type earlierPart struct {
 func (c *conn) readMoment(keys [][]byte, parts []*job) *wire.Refusal {
 	defer c.stamp()
 	began, heldBefore := clock.Now(), c.held.read
-	if s := &c.shared; s.at == 0 || s.pinned || c.commandAt >= s.inputEnd || len(parts) > 1 && s.committed == nil {
+	if !c.shared.serves(c.commandAt, len(parts) > 1) {
 		c.beginSharedRead(len(parts) > 1 || c.order == acrossShards && len(c.stream.unread()) > 0)
 	}
 	if c.readShared(parts, new(scale).run); !slices.ContainsFunc(parts, isRecent) {
@@ -80,7 +80,8 @@ func (c *conn) readAgain(ctx context.Context, parts []*job) bool {
 		j, before := l.jobs[0], earlier[l.shard]
 		if total.run(l); !isRefused(j) {
 			changed := l.lastChange(ctx, l.view, j, before.result.position)
-			j.recent, before.moved = changed > c.shared.committed[j.shard], before.moved || changed > before.result.position
+			since, _ := c.shared.since(j.shard) // This round has taken positions.
+			j.recent, before.moved = changed > since, before.moved || changed > before.result.position
 		}
 	})
 	if slices.ContainsFunc(parts, isRefused) {
@@ -94,24 +95,4 @@ func (c *conn) readAgain(ctx context.Context, parts []*job) bool {
 		moved[0].result = earlier[moved[0].shard].result
 	}
 	return len(moved) == 1
-}
-
-// lastChange returns the position of the last write to a read's rows, if that is after since. Only
-// the log dates an absent row. If that cannot be read, the row may have changed up to the read.
-func (b *backend) lastChange(ctx context.Context, v *view, read *job, since shard.Position) (last shard.Position) {
-	s := search{shard: read.shard, through: read.result.position}
-	for i, row := range read.result.rows {
-		if last = max(last, row.Version); !row.Exists() {
-			s.keys = append(s.keys, read.keys()[i])
-		}
-	}
-	s.after = max(since, last)
-	bad := b.searchLog(ctx, v, s, func(at shard.Position, _ shard.Effect) bool {
-		last = at
-		return true
-	})
-	if bad != nil {
-		return read.result.position
-	}
-	return last
 }

@@ -9,6 +9,7 @@ import (
 // This file keeps a connection's commands in order. A shard's jobs always run one request after another. To keep
 // the order across shards too, a flow holds only commands of one shard, or only quick reads, or only linearizable reads.
 // Reads of several shards run side by side, and one that turns out to be out of order is made again.
+// For linearizable ones, readorder.go decides that.
 
 // order says how far a connection's commands take effect as they were sent.
 type order uint8
@@ -130,7 +131,7 @@ func (m mix) with(j *job) mix {
 func (c *conn) awaitOrder(j *job) {
 	m := c.flow.mix.with(j)
 	ordered := m.spread && m.varied && m.strict
-	cameLate := !m.varied && c.shared.at != 0 && c.commandAt >= c.shared.inputEnd
+	cameLate := !m.varied && c.shared.precedes(c.commandAt)
 	if ordered || cameLate {
 		c.settle()
 	}
@@ -165,7 +166,7 @@ func (c *conn) takeInOrder(p *ticket) bool {
 	}
 	j, m := p.jobs[0], c.flow.mix
 	if !m.varied {
-		return p.round == c.shared.at && c.shared.take(j)
+		return p.round == c.shared.at && c.shared.take(j.shard, j.recent)
 	}
 	return !m.spread || !p.early || j.result.position >= c.server.backend.session.After(j.shard)
 }

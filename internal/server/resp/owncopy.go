@@ -44,7 +44,8 @@ type ownCopy struct {
 	// lentAnswer is that of its reply, if it is a query.
 	lent, lentAnswer *state.Probe
 
-	begun   bool // The cache has. The small turns of one arrival share the proofs that it notes.
+	// begunAt is the arrival by which the cache judges, or zero. The small turns of one arrival share the proofs that it notes.
+	begunAt shard.Instant
 	sighted bool
 	shards  []shard.ID
 
@@ -72,14 +73,14 @@ func (t *turn) awaitSighting() {
 // readAtOneInstant answers linearizable reads after one round of proofs. See sharedRead.
 func (t *turn) readAtOneInstant() {
 	first := t.members[0].conn
-	if !t.alone || !first.shared.open() || first.stream.received > first.shared.inputEnd {
+	if !t.alone || !first.shared.serves(first.stream.received-1, true) {
 		first.beginSharedRead(slices.ContainsFunc(t.members, func(m member) bool { return m.keys > 1 || !m.whole }))
 	}
 	round := first.shared
 	for i := range t.members {
 		m := &t.members[i]
-		round.inputEnd = m.stream.received
-		m.shared, m.view.arrival = round, round.at
+		m.shared.join(round, m.stream.received)
+		m.view.arrival = round.at
 	}
 	t.arrival, t.ownCopy.sighted = round.at, true
 	if t.alone { // As before any other wait that may be long, so that a hang-up is dated when it comes.
@@ -115,10 +116,7 @@ func (t *turn) awaitProofs() {
 func (t *turn) readOwnCopy() {
 	o := &t.ownCopy
 	if o.cache != nil {
-		if !o.begun {
-			o.cache.Begin(t.arrival)
-			o.begun = true
-		}
+		o.beginAt(t.arrival)
 		if !o.sighted {
 			o.cache.Ask()
 		}
@@ -142,12 +140,26 @@ func (t *turn) readOwnCopy() {
 	}
 }
 
-// end counts the reads, and lets go of the members' input.
-func (o *ownCopy) end() {
-	if o.begun {
-		o.cache.End()
-		o.begun = false
+// beginAt has the cache judge by an arrival. A further round of linearizable reads has a later one, and needs later proofs.
+func (o *ownCopy) beginAt(arrival shard.Instant) {
+	if o.begunAt != arrival {
+		o.endCache()
+		o.cache.Begin(arrival)
+		o.begunAt = arrival
 	}
+}
+
+// endCache counts the reads since beginAt.
+func (o *ownCopy) endCache() {
+	if o.begunAt != 0 {
+		o.cache.End()
+		o.begunAt = 0
+	}
+}
+
+// end lets go of the members' input.
+func (o *ownCopy) end() {
+	o.endCache()
 	o.probes = emptied(o.probes)
 	o.request = wire.Request{Keys: emptied(o.request.Keys), Queries: emptied(o.request.Queries)}
 }

@@ -173,7 +173,7 @@ func (t *turn) releaseAll() {
 // needsOnlyARound reports that a member has shown a row which was written during the round, so that its further reads need
 // a later instant. Beside writes to hot keys that is usual. Such members share the next round, unless their replies have waited long.
 func (t *turn) needsOnlyARound(m *member) bool {
-	stopped := t.linearizable && m.shared.pinned && m.answered < m.n && !m.failed
+	stopped := t.linearizable && m.shared.passed() && m.answered < m.n && !m.failed
 	return stopped && len(m.out.Buf) < m.held.free && !m.closing() && t.arrival.Sub(m.sentAt) < restampAfter
 }
 

@@ -265,3 +265,47 @@ func TestAQuickReadOfAnotherShardPassesAWriteAndKeepsItsPlace(t *testing.T) {
 	_, addr := f.serve(t, Options{ReadOnly: true, NewCache: fakeCache{fakeCluster: f, after: sync.OnceFunc(func() { close(read) })}.open})
 	dial(t, addr).playAtOnce("CS.ORDER SHARD => +OK\nSET a new => +OK\nGET b => '1'\nGET a => 'new'\nGET b => '1'")
 }
+
+// onceProvedCopy gets the proofs of the first round, and of no later one.
+type onceProvedCopy struct {
+	provingCopy
+	provedAt *atomic.Int64
+}
+
+func (c onceProvedCopy) AwaitProofs(ctx context.Context, ids []shard.ID, arrival shard.Instant) {
+	if c.provedAt.CompareAndSwap(0, int64(arrival)) {
+		c.provingCopy.AwaitProofs(ctx, ids, arrival)
+	}
+}
+
+// onceProvedCache has b as it was at that round. Like readturn.Turn, it judges by the arrival that Begin was given.
+type onceProvedCache struct {
+	fakeCache
+	arrival  shard.Instant
+	provedAt *atomic.Int64
+}
+
+func (c *onceProvedCache) Begin(arrival shard.Instant) { c.arrival = arrival }
+func (c *onceProvedCache) Fresh(shard.ID) bool         { return shard.Instant(c.provedAt.Load()) >= c.arrival }
+
+func (c *onceProvedCache) Find(p *state.Probe) bool {
+	c.fakeCache.Find(p)
+	if string(p.Key) == "b" {
+		p.Value, p.Version, p.Position = []byte("old"), 1, 1
+	}
+	return true
+}
+
+// b and then a are written during the first round. The read of b needs a second one, whose proof is late.
+func TestASecondRoundIsJudgedByItsOwnInstant(t *testing.T) {
+	f, provedAt := newFake(), new(atomic.Int64)
+	f.run("a=old b=old")
+	s, _ := f.serve(t, Options{
+		Local: onceProvedCopy{provingCopy{f, new(sync.Map), func() { f.run("b=new a=new") }}, provedAt},
+		NewCache: func() Cache {
+			return &onceProvedCache{fakeCache: fakeCache{fakeCluster: f, after: func() {}}, provedAt: provedAt}
+		},
+	})
+	const script = "GET a => 'new'\nGET b => 'new'"
+	checkAll(playTurn(t, s, script, script))
+}

@@ -14,12 +14,19 @@ func (c *conn) newSession() *route.Session {
 	return route.NewSession(c.server.opts.Cluster, c.server.opts.Shards)
 }
 
-func (c *conn) csToken(a args) {
-	var only []shard.ID
-	for _, name := range a[1:] {
+func (c *conn) csToken(a args) { c.replyToken(c.shardsOf(a[1:])) }
+
+// shardsOf takes names in the connection's present database.
+func (c *conn) shardsOf(names args) (ids []shard.ID) {
+	for _, name := range names {
 		key, _ := c.database.Store(name)
-		only = append(only, shard.Of(key, c.server.opts.Shards))
+		ids = append(ids, shard.Of(key, c.server.opts.Shards))
 	}
+	return ids
+}
+
+// replyToken gives one for some shards, or for all if none is named.
+func (c *conn) replyToken(only []shard.ID) {
 	c.stamp()
 	session, resumed := c.server.backend.session, c.view.resumed
 	ownAge := c.view.plainAge()

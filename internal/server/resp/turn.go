@@ -16,7 +16,7 @@ import (
 //
 //   - held.go takes the reads from the input.
 //   - owncopy.go finds their rows on a node, and fetch.go on a gateway.
-//   - This file puts the rows in order, and words the replies.
+//   - This file keeps the rows in their session, and words the replies. readorder.go places the linearizable ones.
 //   - ready.go makes a turn of the idle connections that have new input. A connection that is in the middle of
 //     a batch takes a turn by itself, on its own goroutine.
 //
@@ -208,6 +208,12 @@ func (t *turn) answerRead(m *member, r *heldRead, find func(*member, *heldRead) 
 
 func (t *turn) keysOf(r *heldRead) []shard.Key { return t.keys[r.first:][:r.keys] }
 
+// isSpread reports that a read's keys lie in several shards.
+func (t *turn) isSpread(r *heldRead) bool {
+	keys := t.keysOf(r)
+	return slices.ContainsFunc(keys, func(k shard.Key) bool { return k.Shard != keys[0].Shard })
+}
+
 // inOrder reports that what was found may be shown next, and then puts it in the session (R3). A command reads each
 // shard at one position, and a connection never goes back. A row must also be as new as the session now is,
 // or a write could have overtaken it. A gateway's requests have named the session, which is enough within a shard.
@@ -235,35 +241,6 @@ func (t *turn) inOrder(m *member, r *heldRead) bool {
 		}
 		seen.position, seen.member, seen.read = position, m.number, t.numbered
 		b.session.Observe(key.Shard, position)
-	}
-	return true
-}
-
-// takeAtInstant reports that a linearizable read can be the next to use its connection's sharedRead.
-func (t *turn) takeAtInstant(m *member, r *heldRead) bool {
-	keys, s := t.keysOf(r), &m.shared
-	id := keys[0].Shard
-	spread := slices.ContainsFunc(keys, func(k shard.Key) bool { return k.Shard != id })
-	if !spread && m.order == withinShards {
-		return true
-	}
-	if !s.admits(id) || spread && s.pinned {
-		return false
-	}
-	recent := s.committed == nil || r.page != nil && t.positions[0] > s.committed[id] // A page has no one version.
-	for i := 0; !recent && r.page == nil && i < len(keys); i++ {
-		row, since := &t.rows[i], s.committed[keys[i].Shard]
-		if !t.alone && !row.Exists() && t.positions[i] > since { // Only the log can date it.
-			return false
-		}
-		recent = t.server.backend.mayBeRecent(t.server.ctx, &m.view, keys[i], row, t.positions[i], since)
-	}
-	if recent && spread {
-		m.failed = true
-		return false
-	}
-	if recent {
-		s.pinned, s.pinnedTo = true, id
 	}
 	return true
 }
