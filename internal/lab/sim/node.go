@@ -8,6 +8,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/protocol/core"
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
 	"github.com/cascade-kv/cascade/internal/protocol/tree"
+	"github.com/cascade-kv/cascade/internal/protocol/writes"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -72,7 +73,7 @@ func (n *node) run(boot shard.BootID, own clock) {
 	p.standstills = make(map[shard.ID]*replica.Standstill)
 	n.process, n.dark = p, false
 	p.core = core.New(core.Options{
-		SmallCohort: n.cluster.smallCohort(), ReceiptBytes: n.cluster.receiptBytes, ManyEntries: n.cluster.applying.manyEntries,
+		SmallCohort: n.cluster.smallCohort(), WriteMemory: writes.Memory{Receipts: n.cluster.receiptBytes}, ManyEntries: n.cluster.applying.manyEntries,
 		World: replica.World{
 			Log: diskLog{n.disk}, State: diskState{n.disk}, Boots: n.disk,
 			Network: p, Control: p, Witness: p, Snapshots: p, Jobs: &jobs{process: p}, Workers: &writeWorkers{process: p}, Aside: p, Observer: p,

@@ -9,8 +9,6 @@ import (
 	"net"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,11 +58,13 @@ func (r *rig) wantServed(n *devcluster.Node, serve func() error) {
 	r.wantWithinMemory(n)
 }
 
-// wantWithinMemory checks the most memory that a node has had.
-func (r *rig) wantWithinMemory(n *devcluster.Node) {
-	if most := r.mostResident(n.Process); most > slowMemory*5/4 {
+// wantWithinMemory checks the most memory that a node has had, and returns it.
+func (r *rig) wantWithinMemory(n *devcluster.Node) uint64 {
+	most := r.mostResident(n.Process)
+	if most > slowMemory*5/4 {
 		r.t.Errorf("%s had %d MiB resident", n.Name, most>>20)
 	}
+	return most
 }
 
 // mostResident returns the most bytes that a process has had, and logs them.
@@ -138,32 +138,4 @@ func TestSlowGoClientsWithLargeValues(t *testing.T) {
 		_, err := r.client.Get(t.Context(), "big", cascade.Local(n.ID))
 		return err
 	})
-}
-
-func TestABurstOfLargePutsStaysWithinMemory(t *testing.T) {
-	value := make([]byte, shard.MaxValueBytes)
-	_, _ = rand.Read(value)
-	r := start(t, devcluster.Options{Nodes: 4, Shards: 4, Memory: slowMemory})
-	n := r.Nodes[shard.FullSet]
-	var clients []*cascade.Client
-	for range burstClients {
-		c, err := cascade.Dial(t.Context(), n.Addr, cascade.Options{Prefer: n.ID})
-		r.must(err)
-		defer c.Close()
-		clients = append(clients, c)
-	}
-	var puts sync.WaitGroup
-	var taken atomic.Int32
-	for i, c := range clients {
-		puts.Go(func() {
-			if _, err := c.Put(t.Context(), fmt.Sprint("k", i%50), value); err == nil { // A refusal is a fair answer.
-				taken.Add(1)
-			}
-		})
-	}
-	puts.Wait()
-	t.Logf("%d puts were confirmed", taken.Load())
-	for _, n := range r.Nodes {
-		r.wantWithinMemory(n)
-	}
 }

@@ -117,8 +117,8 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 		if !c.makeRoom(int(size)) {
 			return nil, io.EOF
 		}
-		if c.in == nil && c.heldIn.lacksPlaces() {
-			c.in = scraps.Get().(*scrap)[:0]
+		if c.in == nil && (c.heldIn.lacksPlaces() || c.heldIn.hasLine()) {
+			c.in = borrowScrap()
 		}
 		var err error
 		if c.in, err = c.socket.readMore(c.in); err != nil {
@@ -144,8 +144,8 @@ func (c *Conn) nextSize() int64 {
 	return lengthBytes
 }
 
-// makeRoom drops the frames already returned. The buffer grows only when it is
-// full, so it follows the bytes received and not the size declared. It reports
+// makeRoom drops the frames already returned. A frame that is too large for a chunk
+// is charged for its whole size, and gets a buffer of that size, once. It reports
 // false if Holdings has hung up instead.
 func (c *Conn) makeRoom(size int) bool {
 	old, rest := c.in, c.in[c.taken:]
@@ -153,18 +153,18 @@ func (c *Conn) makeRoom(size int) bool {
 	case len(rest) == 0:
 		c.in = nil
 		release(old)
-	case len(old) == scrapBytes && cap(old) == scrapBytes && (c.taken == 0 || c.heldIn.takePlace()):
+	case len(old) == scrapBytes && cap(old) == scrapBytes && size <= chunkBytes && (c.taken == 0 || c.heldIn.takePlace()):
 		if !c.heldIn.awaitPlace() {
 			return false
 		}
 		c.in = append(borrow(), rest...)
 		release(old)
 	case len(rest) == cap(old):
-		grown := min(size, 4*len(rest))
-		if !c.heldIn.grow(grown) {
+		capacity := c.capacityFor(size)
+		if !c.heldIn.grow(capacity) {
 			return false
 		}
-		c.in = append(c.largerBuffer(grown), rest...)
+		c.in = append(largerBuffer(capacity), rest...)
 		release(old)
 	case c.taken > 0:
 		c.in = old[:copy(old, rest)]
@@ -174,15 +174,25 @@ func (c *Conn) makeRoom(size int) bool {
 	return true
 }
 
-// largerBuffer returns one for more than a chunk. Under a bound it has just the size that was counted.
-func (c *Conn) largerBuffer(size int) []byte {
-	switch {
-	case c.heldIn.all != nil || size > len(fullChunk{}):
-		return make([]byte, 0, size)
-	case size > len(largeChunk{}):
+// capacityFor returns the size of the buffer for a frame of more than a chunk.
+// Under a bound, it is a pool's only if the frame nearly fills that.
+func (c *Conn) capacityFor(size int) int {
+	for _, pooled := range [...]int{len(largeChunk{}), len(fullChunk{})} {
+		if size <= pooled && (c.heldIn.all == nil || size >= pooled/4*3) {
+			return pooled
+		}
+	}
+	return size
+}
+
+func largerBuffer(capacity int) []byte {
+	switch capacity {
+	case len(largeChunk{}):
+		return largeChunks.Get().(*largeChunk)[:0]
+	case len(fullChunk{}):
 		return fullChunks.Get().(*fullChunk)[:0]
 	}
-	return largeChunks.Get().(*largeChunk)[:0]
+	return make([]byte, 0, capacity)
 }
 
 // explain finds the cause of a failed read. The kernel reports a timeout once, to

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cascade-kv/cascade/internal/sys/heap"
 )
 
 // progressBytes is how much a connection must move to count as no slower than a new one.
@@ -14,15 +16,20 @@ const progressBytes = 1 << 20
 // lingerShare is the part of the limit that evicted frames may take on top of it.
 const lingerShare = 4
 
+// shortShare is the part of the limit that frames fill while the process is short of memory.
+const shortShare = 8
+
 // Holdings bounds the memory that a node keeps for clients that send or read slowly.
-// Past the limit, it hangs up on whichever has gone longest without progress. A Go
+// At the limit, large frames wait in their sockets, in order, for as long as those ahead get through.
+// Once they do not, it hangs up on whichever client has gone longest without progress. A Go
 // client then asks another node, or repeats its write under the same id.
 //
 // A reader that it has hung up on may still wait in line with its frame. While too many
 // such bytes linger, no other frame may grow.
 type Holdings struct {
-	limit int
-	roomy chan struct{} // Wakes one reader that waits to grow its frame. That one wakes the next.
+	limit   int
+	first   chan struct{} // Held by the first of the readers that wait for room.
+	changed chan struct{} // Wakes that reader.
 
 	places   chan struct{}             // For chunks: see places.go.
 	turnover atomic.Pointer[time.Time] // When the last free one was taken, or one came free again.
@@ -30,12 +37,16 @@ type Holdings struct {
 	mu        sync.Mutex
 	total     int
 	lingering int
+	movedAt   time.Time // When a frame last found room without evicting another.
 	line      list.List // Of *holding, slowest first.
 }
 
 // NewHoldings returns Holdings of at most limit bytes.
 func NewHoldings(limit int) *Holdings {
-	all := &Holdings{limit: limit, roomy: make(chan struct{}, 1), places: make(chan struct{}, max(1, limit/placesShare/chunkBytes))}
+	all := &Holdings{
+		limit: limit, first: make(chan struct{}, 1), changed: make(chan struct{}, 1),
+		places: make(chan struct{}, max(1, limit/placesShare/chunkBytes)),
+	}
 	all.turnover.Store(new(time.Now()))
 	return all
 }
@@ -91,35 +102,60 @@ func (h *holding) grow(bytes int) bool {
 	if all == nil || bytes <= chunkBytes {
 		return true
 	}
+	select {
+	case all.first <- struct{}{}:
+		defer func() { <-all.first }()
+	case <-h.ousted:
+		return false
+	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	for all.crowded() && !h.evicted.Load() {
+	for wait := h.waitFor(bytes); wait > 0; wait = h.waitFor(bytes) {
 		all.mu.Unlock()
 		select {
-		case <-all.roomy:
-		case <-h.ousted:
+		case <-all.changed:
+		case <-time.After(wait):
 		}
 		all.mu.Lock()
+	}
+	if all.total-h.bytes+bytes <= all.limit {
+		all.movedAt = time.Now()
 	}
 	h.counted = true
 	all.update(h, bytes, 0)
 	return !h.evicted.Load()
 }
 
-func (all *Holdings) crowded() bool { return all.lingering > all.limit/lingerShare }
+// waitFor returns how long the first reader in line should wait for room, or zero if it goes on. It needs all.mu.
+func (h *holding) waitFor(bytes int) time.Duration {
+	all, room := h.all, h.all.limit
+	if heap.Short() {
+		room = max(room/shortShare, bytes)
+	}
+	switch {
+	case h.evicted.Load():
+		return 0
+	case all.lingering > all.limit/lingerShare:
+		return placesStuckAfter
+	case all.total-h.bytes+bytes <= room:
+		return 0
+	}
+	return placesStuckAfter - time.Since(all.movedAt)
+}
 
-func (all *Holdings) wakeIfRoomy() {
-	if !all.crowded() {
-		select {
-		case all.roomy <- struct{}{}:
-		default:
-		}
+// hasLine reports that a large frame waits for room.
+func (h *holding) hasLine() bool { return h.all != nil && len(h.all.first) > 0 }
+
+func (all *Holdings) wakeFirst() {
+	select {
+	case all.changed <- struct{}{}:
+	default:
 	}
 }
 
 // update needs all.mu.
 func (all *Holdings) update(h *holding, bytes, moved int) {
-	defer all.wakeIfRoomy()
+	defer all.wakeFirst()
 	if !h.counted {
 		all.lingering, h.lingering = all.lingering-h.lingering, 0
 	}

@@ -77,8 +77,11 @@ func TestNoFrameGrowsWhileEvictedOnesLinger(t *testing.T) {
 
 // crowd has many clients send a frame that fits a chunk, less its last bytes. Each that arrives is served for a millisecond.
 func crowd(t *testing.T, held *Holdings, clients, withheld int) (open, served, peak *atomic.Int32) {
-	const frameBytes = chunkBytes / 2
-	frame := append(binary.BigEndian.AppendUint32(nil, frameBytes), make([]byte, frameBytes-withheld)...)
+	return crowdOf(t, held, clients, chunkBytes/2, withheld)
+}
+
+func crowdOf(t *testing.T, held *Holdings, clients, frameBytes, withheld int) (open, served, peak *atomic.Int32) {
+	frame := append(binary.BigEndian.AppendUint32(nil, uint32(frameBytes)), make([]byte, frameBytes-withheld)...)
 	open, served, peak = new(atomic.Int32), new(atomic.Int32), new(atomic.Int32)
 	var inHand atomic.Int32
 	turn := make(chan struct{}, 1)
@@ -111,6 +114,28 @@ func TestACrowdsFramesWaitInTheirSockets(t *testing.T) {
 		_, served, peak := crowd(t, NewHoldings(chunks*chunkBytes), clients, 0)
 		if time.Sleep(time.Second); served.Load() != clients || peak.Load() > chunks {
 			t.Errorf("%d of %d were served, with %d in memory at once", served.Load(), clients, peak.Load())
+		}
+	})
+}
+
+func TestLargeFramesWaitInLineAndEvictNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frameBytes, room, clients = 1 << 19, 8, 100
+		_, served, peak := crowdOf(t, NewHoldings(room*frameBytes), clients, frameBytes, 0)
+		if time.Sleep(time.Second); served.Load() != clients || peak.Load() > room {
+			t.Errorf("%d of %d were served, with %d in memory at once", served.Load(), clients, peak.Load())
+		}
+	})
+}
+
+func TestStalledLargeFramesHoldNobodyUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frameBytes, room = 1 << 19, 8
+		held := NewHoldings(room * frameBytes)
+		stalled, _, _ := crowdOf(t, held, 100, frameBytes, 1)
+		_, served, _ := crowdOf(t, held, 1, frameBytes, 0)
+		if time.Sleep(placesStuckAfter + 2*time.Millisecond); served.Load() != 1 || stalled.Load() > room {
+			t.Errorf("%d prompt clients were served, and %d stalled ones are kept", served.Load(), stalled.Load())
 		}
 	})
 }

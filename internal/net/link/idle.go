@@ -160,7 +160,7 @@ func (c *Conn) readAtOnce(bottom *socket) bool {
 	}
 	var err error
 	bottom.impatient = true
-	c.in, err = c.socket.readMore(scraps.Get().(*scrap)[:0])
+	c.in, err = c.socket.readMore(borrowScrap())
 	bottom.impatient = false
 	c.thick = len(c.in) > thinBytes
 	return err == nil || errors.Is(err, errNothingYet) // An error that lasts is met again.

@@ -9,6 +9,8 @@ type scrap = [scrapBytes]byte
 
 var scraps = sync.Pool{New: func() any { return new(scrap) }}
 
+func borrowScrap() []byte { return scraps.Get().(*scrap)[:0] }
+
 // spareChunk moves a little input out of its chunk, if that is of a small frame or the chunk has no place.
 func (c *Conn) spareChunk() {
 	if cap(c.in) != chunkBytes || len(c.in) >= scrapBytes {

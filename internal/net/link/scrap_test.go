@@ -3,8 +3,12 @@ package link
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"net"
 	"testing"
+
+	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/net/auth/authtest"
 )
 
 func TestAClientsSmallFrameKeepsNoChunk(t *testing.T) {
@@ -31,4 +35,30 @@ func TestAClientsSmallFrameKeepsNoChunk(t *testing.T) {
 			t.Errorf("%d bytes keep a buffer of %d", size, cap(c.in))
 		}
 	}
+}
+
+func TestTLSReadsLittleAheadForAReaderThatHasOnlyAScrap(t *testing.T) {
+	sent := numbered(1, 4*chunkBytes)
+	master, arrived, checked := authtest.Init(t), make(chan struct{}), make(chan error, 1)
+	node := newTestNet(t).start("a", "", with(t, master.Server(auth.Node)), func(o *Options) {
+		o.Client = func(c *Conn, _ Hello) {
+			<-arrived
+			var err error
+			c.in, err = c.socket.readMore(borrowScrap())
+			if ahead := cap(c.socket.Conn.(*secureConn).records.in); ahead > scrapBytes {
+				t.Errorf("it keeps %d bytes of records", ahead)
+			}
+			frame, readErr := c.ReadFrame()
+			if !bytes.Equal(frame, sent) {
+				t.Error("the frame has changed")
+			}
+			checked <- errors.Join(err, readErr)
+		}
+	})
+	c, _, err := DialClient(t.Context(), node.addr, ClientOptions{Credentials: authtest.Load(t, master.Client("read-only"))})
+	must(t, err)
+	defer c.Close()
+	must(t, c.Send(sent))
+	close(arrived)
+	must(t, next(t, checked))
 }

@@ -142,6 +142,7 @@ type records struct {
 
 	in         []byte // A borrowed chunk, of which in[taken:] is not yet opened.
 	taken      int
+	sparing    bool // The reader has only a scrap, and may have to wait with it. So in is a scrap too.
 	atHandOnly bool
 	dry        bool // The last read took all that can be opened without more input.
 	buffers    tlsBuffers
@@ -167,7 +168,7 @@ func (r *records) Read(p []byte) (n int, err error) {
 		return 0, errNothingYet
 	}
 	if r.in == nil {
-		if r.in, err = r.readMore(nil); err != nil {
+		if err := r.fill(); err != nil {
 			return 0, err
 		}
 	}
@@ -177,6 +178,17 @@ func (r *records) Read(p []byte) (n int, err error) {
 		r.in, r.taken = nil, 0
 	}
 	return n, nil
+}
+
+func (r *records) fill() (err error) {
+	if r.sparing {
+		r.in = borrowScrap()
+	}
+	if r.in, err = r.readMore(r.in); len(r.in) == 0 {
+		release(r.in)
+		r.in = nil
+	}
+	return err
 }
 
 func (r *records) Write(p []byte) (int, error) {

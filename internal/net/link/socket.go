@@ -197,6 +197,9 @@ func (s *socket) readReady(fd uintptr) bool {
 // readLayered reads through TLS or an emulated link. Both keep their own
 // buffers, so waiting for a single byte costs no extra system call.
 func (s *socket) readLayered(buf []byte) ([]byte, error) {
+	if secure, ok := s.underFaults().(*secureConn); ok {
+		secure.records.sparing = cap(buf) == scrapBytes
+	}
 	if buf == nil {
 		var first [1]byte
 		if _, err := io.ReadFull(s.Conn, first[:]); err != nil {

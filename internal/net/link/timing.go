@@ -19,6 +19,7 @@ const (
 // For places.go.
 const (
 	// A frame waits for a place for at most maxPlaceWait, and only while one has come free within placesStuckAfter.
+	// A large frame waits for room for as long as some has come free that lately.
 	maxPlaceWait     = 3 * time.Second
 	placesStuckAfter = 500 * time.Millisecond
 )

@@ -31,9 +31,9 @@ type Options struct {
 	Disposal Disposal
 	Stored   []shard.ID // The shards that the disk holds, whatever the layout says.
 
-	ReceiptBytes int // See writes.DefaultReceiptBytes.
-	ManyEntries  int // See replica.DefaultManyEntries.
-	SmallCohort  int // See syncset.DefaultSmallCohort.
+	WriteMemory writes.Memory
+	ManyEntries int // See replica.DefaultManyEntries.
+	SmallCohort int // See syncset.DefaultSmallCohort.
 
 	// Adopted, if set, is told each config that a copy takes. It must not call back.
 	Adopted func(shard.Config)
@@ -114,7 +114,7 @@ func New(o Options, now shard.Instant, wall shard.WallTime) *Core {
 	host.SmallCohort = cmp.Or(o.SmallCohort, syncset.DefaultSmallCohort)
 	host.ManyEntries = cmp.Or(o.ManyEntries, replica.DefaultManyEntries)
 	c := &Core{
-		host: host, sets: syncset.NewNode(host, cmp.Or(o.ReceiptBytes, writes.DefaultReceiptBytes)),
+		host: host, sets: syncset.NewNode(host, o.WriteMemory),
 		trees: tree.NewNode(host, o.Release),
 		byID:  make([]*unit, o.Layout.Shards()), boot: o.Self.Boot, disposal: o.Disposal,
 		adopted: o.Adopted, seats: map[shard.ID]shard.Seats{},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/replica"
+	"github.com/cascade-kv/cascade/internal/protocol/writes"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -41,7 +42,7 @@ func TestLargeWritesKeepToABackloggedSecondarysQuota(t *testing.T) {
 
 func TestTheThrottleCountsWhatAWriteLogs(t *testing.T) {
 	host, key := new(replica.Host), []byte("k")
-	p := &primary{Set: &Set{node: NewNode(host, 0), host: host, copy: new(replica.Copy)}}
+	p := &primary{Set: &Set{node: NewNode(host, writes.Memory{}), host: host, copy: new(replica.Copy)}}
 	p.node.throttle.pinch(host.Now)
 	p.Logged(&shard.Write{Ops: []shard.Op{{Kind: shard.OpExpire, Key: key}}}, []shard.Effect{{Kind: shard.Put, Key: key, Value: make([]byte, minQuota)}}, 0)
 	if p.node.throttle.admit(0, 1, host.Now) {

@@ -12,7 +12,8 @@ import (
 const (
 	maxShardWrites = 16384
 	maxShardBytes  = 16 << 20
-	maxNodeBytes   = 64 << 20
+	// DefaultWaitingBytes is the default of Memory.Waiting, of which one shard may take half.
+	DefaultWaitingBytes = 64 << 20
 )
 
 // Result is the answer to one attempt at a write.
@@ -53,7 +54,7 @@ func (t *Term) admit(w *shard.Write) *wire.Refusal {
 		return refusal
 	}
 	switch {
-	case len(t.waiters)+len(t.held) >= maxShardWrites || t.node.heldBytes >= maxNodeBytes:
+	case len(t.waiters)+len(t.held) >= maxShardWrites || t.node.heldBytes >= t.node.maxBytes:
 		return t.errTooMany()
 	case t.leader.Paces(w):
 		return wire.Refuse(wire.Overloaded, "a secondary of shard %d, or most of its followers, are behind", t.copy.ID)
@@ -95,7 +96,9 @@ func (t *Term) errTooMany() *wire.Refusal {
 }
 
 // full reports that the entries which wait for their commit leave room for no more.
-func (t *Term) full() bool { return t.bytes >= maxShardBytes || t.node.pendingBytes >= maxNodeBytes }
+func (t *Term) full() bool {
+	return t.bytes >= min(maxShardBytes, t.node.maxBytes/2) || t.node.pendingBytes >= t.node.maxBytes
+}
 
 // lacksLevel reports that a write needs a higher feature level. Its sender may only have heard of the rise sooner.
 func (t *Term) lacksLevel(w *shard.Write) bool {

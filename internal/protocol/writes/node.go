@@ -1,6 +1,7 @@
 package writes
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,7 @@ type Node struct {
 	pending      int     // The writes that were logged, and wait for an answer.
 	pendingBytes int     // Of their entries.
 	heldBytes    int     // Of the writes that are held.
+	maxBytes     int     // For each of those two.
 	holding      []*Term // Those that hold writes.
 	workDone     bool    // A worker has finished since the held writes were last reviewed.
 
@@ -32,9 +34,15 @@ type Node struct {
 	spareExpiries int // What is left for this tick.
 }
 
-// NewNode returns the shared state for a host's shards. receiptBytes bounds their memory of request ids.
-func NewNode(host *replica.Host, receiptBytes int) *Node {
-	return &Node{host: host, receipts: receiptBudget{bytes: receiptBytes}}
+// Memory bounds what the shards of one node keep, in bytes. Zero means the default.
+type Memory struct {
+	Receipts int // For request ids.
+	Waiting  int // For the entries that wait for their commit, and as much again for writes that are held.
+}
+
+// NewNode returns the shared state for a host's shards.
+func NewNode(host *replica.Host, m Memory) *Node {
+	return &Node{host: host, receipts: receiptBudget{bytes: cmp.Or(m.Receipts, DefaultReceiptBytes)}, maxBytes: cmp.Or(m.Waiting, DefaultWaitingBytes)}
 }
 
 // Tick comes before that of any Index or Term.

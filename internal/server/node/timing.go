@@ -109,12 +109,6 @@ const (
 	leastMeasureRest  = 30 * time.Second
 )
 
-// For memory.go.
-const (
-	// startedAfter is when a node has usually run all that only its start needs.
-	startedAfter = 3 * time.Second
-)
-
 // For node.go.
 const (
 	// repairHolds is how long a node must serve before new damage counts as no failure of the last repair.
