@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+
+	"github.com/cascade-kv/cascade/internal/server/script/lua"
 )
 
 // bitLibrary is LuaBitOp. It works on 32 bits, and its results have a sign.
@@ -30,7 +32,7 @@ func (f frame) resultBits(b uint32) int { return f.resultCount(int(int32(b))) }
 func foldBits(join func(a, b uint32) uint32) native {
 	return func(f frame) int {
 		all := f.bits(1)
-		for i := 2; i <= f.GetTop(); i++ {
+		for i := 2; i <= f.Top(); i++ {
 			all = join(all, f.bits(i))
 		}
 		return f.resultBits(all)
@@ -44,12 +46,12 @@ func shiftBits(shift func(a uint32, by int) uint32) native {
 func toHex(f frame) int {
 	const allDigits = 8
 	digits, format := allDigits, "%08x"
-	if f.GetTop() > 1 {
+	if f.Top() > 1 {
 		digits = int(int32(f.bits(2)))
 	}
 	if digits < 0 {
 		digits, format = -digits, "%08X"
 	}
-	f.work(conversionSteps)
+	f.Work(lua.ConversionSteps)
 	return f.resultText(fmt.Sprintf(format, f.bits(1))[allDigits-min(digits, allDigits):])
 }

@@ -4,41 +4,38 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 
-	lua "github.com/yuin/gopher-lua"
-	"github.com/yuin/gopher-lua/parse"
-
 	"github.com/cascade-kv/cascade/internal/protocol/command"
+	"github.com/cascade-kv/cascade/internal/server/script/lua"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // chunkName is what errors call a script.
 const chunkName = "user_script"
 
-const (
-	parsedBytesPerVisit = 12
-	// compiledBytesPerByte is about the memory that a program takes for each byte of its source.
-	compiledBytesPerByte = 16
-)
-
-func init() {
-	lua.CompatVarArg = false // Each call of a function with "..." would make a table.
-	lua.MaxTableGetLoop = maxHandlers
-}
-
-// program is a compiled script. It never changes, so machines share it.
+// program is a compiled script. It never changes, so runs share it.
 type program struct {
-	main     *lua.FunctionProto
+	main     *lua.Program
 	readOnly bool
 	problem  string // If set, the error that the script has in place of a run.
-	bytes    int
 }
+
+func (p *program) bytes() int {
+	if p.main == nil {
+		return len(p.problem)
+	}
+	return p.main.Bytes
+}
+
+// checks has a place for each call of Check that is at work. The others wait with nothing but their sources.
+var checks = make(chan struct{}, 2)
 
 // Check returns the error that every run of a script would have, or "".
 func Check(source []byte) string {
+	checks <- struct{}{}
+	defer func() { <-checks }()
 	p := compile(source, &wholeBudget{shard.MaxWriteVisits})
 	if p == nil {
 		return "TOOLARGE the script would take too long to compile"
@@ -64,39 +61,11 @@ func (b *wholeBudget) Spend(visits int) bool {
 
 func (*wholeBudget) InsistOnWaiting() bool { return true }
 
-// longCompileVisits stand for about a megabyte of the compiler's memory. A source may take 64 of them.
-const longCompileVisits = 1500
+// longSourceBytes may make a tree of about a megabyte.
+const longSourceBytes = 16 << 10
 
-// longCompiles lets a process have one at a time.
+// longCompiles lets a process parse one longer source at a time.
 var longCompiles sync.Mutex
-
-// compilation charges a payer, and takes the turn of longCompiles once it needs that.
-type compilation struct {
-	payer
-	spent   int
-	hasTurn bool
-}
-
-func (c *compilation) spend(visits int) bool {
-	if !c.Spend(visits) {
-		return false
-	}
-	c.spent += visits
-	if c.spent <= longCompileVisits || c.hasTurn {
-		return true
-	}
-	c.hasTurn = c.InsistOnWaiting()
-	if c.hasTurn {
-		longCompiles.Lock()
-	}
-	return c.hasTurn
-}
-
-func (c *compilation) end() {
-	if c.hasTurn {
-		longCompiles.Unlock()
-	}
-}
 
 // OnlyReads reports that a script's first line has the flag no-writes.
 func OnlyReads(source []byte) bool {
@@ -106,77 +75,33 @@ func OnlyReads(source []byte) bool {
 
 // compile returns nil if the request has stopped.
 func compile(source []byte, request payer) *program {
-	c := compilation{payer: request}
-	defer c.end()
-	if !c.spend(len(source) / parsedBytesPerVisit) {
-		return nil
+	if len(source) > longSourceBytes {
+		if !request.InsistOnWaiting() {
+			return nil
+		}
+		longCompiles.Lock()
+		defer longCompiles.Unlock()
 	}
-	p := &program{bytes: len(source) * compiledBytesPerByte}
-	if source, p.readOnly, p.problem = cutShebang(source); p.problem != "" {
+	p := new(program)
+	source, p.readOnly, p.problem = cutShebang(source)
+	if p.problem != "" {
 		return p
 	}
 	var err error
-	p.main, err = compileChunk(source, c.spend)
+	owed := 0
+	p.main, err = lua.Compile(string(source), chunkName, environment, func(bytes int) bool {
+		owed += bytes
+		visits := owed / command.BytesPerVisit
+		owed %= command.BytesPerVisit
+		return visits == 0 || request.Spend(visits)
+	})
 	switch {
-	case errors.Is(err, errStopped):
+	case errors.Is(err, lua.ErrGivenUp):
 		return nil
 	case err != nil:
 		p.problem = fmt.Sprintf("ERR Error compiling script (new function): %.*s", 4*command.MaxQuotedBytes, err)
 	}
 	return p
-}
-
-func compileChunk(source []byte, spend func(visits int) bool) (_ *lua.FunctionProto, err error) {
-	defer func() {
-		if problem := recover(); problem != nil { // The parser and the compiler panic at some bad input.
-			err = fmt.Errorf("%s: %v", chunkName, problem)
-		}
-	}()
-	tree, err := parse.Parse(bytes.NewReader(source), chunkName)
-	if bad, is := errors.AsType[*parse.Error](err); is {
-		return nil, syntaxError(bad, source)
-	} else if err != nil {
-		return nil, err
-	}
-	var r rewriter
-	tree = r.function(nil, tree)
-	switch {
-	case r.err != nil:
-		return nil, r.err
-	case !spend(int(r.cost / stepsPerVisit)):
-		return nil, errStopped
-	}
-	main, err := lua.Compile(tree, chunkName)
-	if err != nil {
-		return nil, err
-	}
-	if isTooLong(main) {
-		return nil, fmt.Errorf("%s: control structure too long", chunkName)
-	}
-	trim(main)
-	return main, nil
-}
-
-// isTooLong reports a function in which a jump may have overflowed, which the compiler does not check.
-func isTooLong(f *lua.FunctionProto) bool {
-	return len(f.Code) >= 1<<17 || slices.ContainsFunc(f.FunctionPrototypes, isTooLong)
-}
-
-func syntaxError(bad *parse.Error, source []byte) error {
-	line, token := bad.Pos.Line, bad.Token
-	if line == parse.EOF {
-		line, token = 1+bytes.Count(source, []byte("\n")), "<eof>"
-	}
-	return fmt.Errorf("%s:%d: %s near '%s'", chunkName, line, bad.Message, token)
-}
-
-// trim gives up the room that the compiler has left in each function, which is over 12 KiB.
-func trim(f *lua.FunctionProto) {
-	f.Code, f.Constants, f.DbgSourcePositions = slices.Clone(f.Code), slices.Clone(f.Constants), slices.Clone(f.DbgSourcePositions)
-	f.FunctionPrototypes, f.DbgLocals, f.DbgCalls, f.DbgUpvalues = slices.Clone(f.FunctionPrototypes), nil, nil, nil
-	for _, inner := range f.FunctionPrototypes {
-		trim(inner)
-	}
 }
 
 // cutShebang takes a first line such as "#!lua flags=no-writes". It leaves that line's end, so that the others keep their numbers.

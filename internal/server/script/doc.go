@@ -1,27 +1,26 @@
 // Package script runs users' Lua scripts for package command, as Redis's EVAL does.
 //
-// The parser, the compiler and the virtual machine are those of gopher-lua. That has no limit on memory, and a
-// few of its instructions and most of its functions can take any time. So a script goes through these steps:
-//
-//  1. Its syntax tree is rewritten, so that each operation whose cost is not constant becomes a call of an
-//     operator of this package (rewrite.go, operators.go). The result is compiled once, and cached (compile.go).
-//  2. A machine runs it (machine.go), and counts each instruction and each byte that it allocates (meter.go).
+//  1. Package lua compiles a source (compile.go), and the result is cached (interpreter.go).
+//  2. Each run gets a machine of its own (run.go), which counts each step and each byte that it allocates.
 //     Nothing reads a clock, so a script costs the same on a busy server.
-//  3. None of gopher-lua's functions is loaded. Those of base.go, strings.go, tables.go, math.go, json.go,
-//     msgpack.go, bits.go and structs.go charge their work before they do it, and none reaches the system.
+//  3. The functions of base.go, strings.go, tables.go, math.go, json.go, msgpack.go, bits.go and structs.go charge
+//     their work before they do it, and none reaches the system.
 //  4. redis.call goes to command.Script (redis.go), and replies.go converts between RESP and Lua.
 //
-// Each run has a machine of its own, so no script leaves anything that another can see. See journal/scripts.md.
+// Runs share only compiled programs and the libraries (environment.go), and none of those can change. See journal/scripts.md.
 //
 // # What differs from Valkey
 //
-//   - These are absent: the table arg in a function with ..., coroutine, load, string.dump, cjson.new and SCRIPT DEBUG.
-//     redis.log writes nothing, and redis.set_repl takes only REPL_ALL.
+//   - These are absent: coroutine, load, string.dump, cjson.new and SCRIPT DEBUG. redis.log writes nothing,
+//     redis.set_repl takes only REPL_ALL, and collectgarbage and gcinfo return 0.
 //   - cjson has only the settings encode_number_precision and encode_sparse_array, which last for one script.
-//   - pairs follows the order in which the keys were added, and so does cjson.encode.
+//   - pairs follows a table's array, and then the order in which the other keys were added. So does cjson.encode.
+//   - The length of a table with holes, which Lua leaves open, may differ once keys have been removed from it.
 //   - The clock of TIME has milliseconds. Within one, the scripts of a node get microseconds that count upward, so no
 //     two see the same time.
-//   - A constant -0 keeps its sign, and the last digit of math.exp, math.sin and the like may differ. Lua's own errors,
-//     such as for indexing nil, have other words.
-//   - A script may nest 1,000 calls, 60 of pcall, and 12 metatables in a chain. No pcall catches the error of a limit.
+//   - A constant -0 keeps its sign, and the last digit of math.exp, math.sin and the like may differ.
+//   - An error may name another line of its statement, or no variable where Lua names one. The table of a command's
+//     error has only the field err.
+//   - A script may nest 20,000 calls as far as its memory goes, 200 of pcall or of handlers, and 100 metatables in a chain.
+//     Past that it gets TOOLARGE, which no pcall catches. An expression may have more than Lua's 250 values.
 package script

@@ -1,56 +1,48 @@
 package script
 
 import (
-	"fmt"
 	"unsafe"
 
-	lua "github.com/yuin/gopher-lua"
+	"github.com/cascade-kv/cascade/internal/server/script/lua"
 )
 
 // frame is one call of a native. Its arguments count from 1.
 type frame struct {
-	*lua.LState
-	*machine
-	name string
+	*lua.Machine
+	*run
 }
 
-// fail throws an error with the caller's line. Its result is only for a return statement.
-func (f frame) fail(format string, values ...any) int {
-	f.throwText(fmt.Sprintf(format, values...), 1)
-	return 0
+// native is a function that a script can call. It returns how many results it has pushed.
+type native func(frame) int
+
+type natives map[string]native
+
+func (do native) function() *lua.Function {
+	return lua.NewFunction(func(m *lua.Machine) int { return do(frame{m, m.Host.(*run)}) })
 }
 
-func (f frame) throwText(text string, level int) {
-	f.allocate(len(text))
-	if line := lineOf(f.LState, level); line > 0 {
-		text = fmt.Sprintf("%s:%d: %s", chunkName, line, text)
-	}
-	f.Error(lua.LString(text), 0)
-}
-
-func (f frame) badArgument(n int, problem string) {
-	f.fail("bad argument #%d to '%s' (%s)", n, f.name, problem)
-}
+// maxResults bounds those of one native, as in Redis.
+const maxResults = 8000
 
 func (f frame) wrongType(n int, wanted string) {
 	got := "no value"
-	if n <= f.GetTop() {
-		got = f.Get(n).Type().String()
+	if n <= f.Top() {
+		got = lua.TypeOf(f.At(n))
 	}
-	f.badArgument(n, wanted+" expected, got "+got)
+	f.BadArgument(n, wanted+" expected, got "+got)
 }
 
-func (f frame) has(n int) bool { return f.Get(n) != lua.LNil }
+func (f frame) has(n int) bool { return f.At(n) != nil }
 
-func (f frame) value(n int) lua.LValue {
-	if n > f.GetTop() {
-		f.badArgument(n, "value expected")
+func (f frame) value(n int) lua.Value {
+	if n > f.Top() {
+		f.BadArgument(n, "value expected")
 	}
-	return f.Get(n)
+	return f.At(n)
 }
 
 func (f frame) text(n int) string {
-	text, ok := f.toText(f.Get(n))
+	text, ok := f.ToText(f.At(n))
 	if !ok {
 		f.wrongType(n, "string")
 	}
@@ -58,7 +50,7 @@ func (f frame) text(n int) string {
 }
 
 func (f frame) number(n int) float64 {
-	number, ok := f.toNumber(f.Get(n))
+	number, ok := f.ToNumber(f.At(n))
 	if !ok {
 		f.wrongType(n, "number")
 	}
@@ -68,7 +60,7 @@ func (f frame) number(n int) float64 {
 // integer keeps an argument far from overflowing.
 func (f frame) integer(n int) int {
 	const most = 1 << 53
-	return int(min(max(truncate(f.number(n)), -most), most))
+	return int(min(max(lua.Truncate(f.number(n)), -most), most))
 }
 
 func (f frame) integerOr(n, otherwise int) int {
@@ -79,61 +71,55 @@ func (f frame) integerOr(n, otherwise int) int {
 }
 
 // table returns the first argument.
-func (f frame) table() *lua.LTable {
-	table, is := f.Get(1).(*lua.LTable)
+func (f frame) table() *lua.Table {
+	table, is := f.At(1).(*lua.Table)
 	if !is {
 		f.wrongType(1, "table")
 	}
 	return table
 }
 
-func (f frame) result(value lua.LValue) int {
+func (f frame) result(value lua.Value) int {
 	f.Push(value)
 	return 1
 }
 
-func (f frame) results(values ...lua.LValue) int {
+func (f frame) results(values ...lua.Value) int {
 	for _, value := range values {
 		f.Push(value)
 	}
 	return len(values)
 }
 
-func (f frame) resultNumber(n float64) int { return f.result(numberOf(n)) }
-func (f frame) resultCount(n int) int      { return f.result(numberOf(float64(n))) }
+func (f frame) resultNumber(n float64) int { return f.result(lua.NumberOf(n)) }
+func (f frame) resultCount(n int) int      { return f.result(lua.NumberOf(float64(n))) }
 
 // resultText is for a string that is part of another, or that has been charged for.
-func (f frame) resultText(text string) int { return f.result(lua.LString(text)) }
+func (f frame) resultText(text string) int { return f.result(lua.String(text)) }
 
 // expectResults comes before n results are pushed.
 func (f frame) expectResults(n int, problem string) {
 	if n > maxResults {
-		f.fail("%s", problem)
+		f.Fail("%s", problem)
 	}
-	f.work(steps(max(n, 0)))
+	f.Work(lua.Steps(max(n, 0)))
 }
 
-// invoke calls a function, and returns its first result.
-func (f frame) invoke(function lua.LValue, arguments ...lua.LValue) lua.LValue {
-	f.work(4)
-	f.Push(function)
-	f.Call(f.results(arguments...), 1)
-	result := f.Get(-1)
-	f.Pop(1)
-	return result
+// listOf returns an array of strings. The words must not change while the script runs.
+func (f frame) listOf(words [][]byte) *lua.Table {
+	list := f.NewTable(len(words), 0)
+	for i, word := range words {
+		f.SetItem(list, i+1, stringOf(word))
+	}
+	return list
+}
+
+// tableWith returns a table of one field.
+func (f frame) tableWith(name lua.String, value lua.Value) *lua.Table {
+	table := f.NewTable(0, 1)
+	f.RawSet(table, name, value)
+	return table
 }
 
 // stringOf takes bytes that nothing changes afterwards.
-func stringOf(b []byte) lua.LString { return lua.LString(unsafe.String(unsafe.SliceData(b), len(b))) }
-
-// describe is tostring without metatables.
-func describe(value lua.LValue) string {
-	switch v := value.(type) {
-	case lua.LNumber:
-		return formatNumber(float64(v))
-	case *lua.LUserData:
-		return "userdata: (nil)" // The only one is cjson.null.
-	default:
-		return v.String()
-	}
-}
+func stringOf(b []byte) lua.String { return lua.String(unsafe.String(unsafe.SliceData(b), len(b))) }

@@ -8,7 +8,7 @@ import (
 	"unicode/utf16"
 	"unicode/utf8"
 
-	lua "github.com/yuin/gopher-lua"
+	"github.com/cascade-kv/cascade/internal/server/script/lua"
 )
 
 // This file is cjson. Go's own JSON would replace bytes that are not UTF-8, which cjson passes on.
@@ -18,18 +18,18 @@ var jsonLibrary = natives{
 	"decode": decodeJSON,
 	"encode_number_precision": func(f frame) int {
 		digits := f.integerOr(1, f.json.digits)
-		if digits < 1 || digits > luaDigits {
-			f.badArgument(1, "expected integer between 1 and 14")
+		if digits < 1 || digits > lua.Digits {
+			f.BadArgument(1, "expected integer between 1 and 14")
 		}
 		f.json.digits = digits
 		return f.resultCount(digits)
 	},
 	"encode_sparse_array": func(f frame) int {
 		if f.has(1) {
-			f.json.sparseAsObject = lua.LVAsBool(f.Get(1)) && f.Get(1) != lua.LString("off")
+			f.json.sparseAsObject = lua.IsTrue(f.At(1)) && f.At(1) != lua.String("off")
 		}
 		f.json.sparseRatio, f.json.safeLength = f.integerOr(2, f.json.sparseRatio), f.integerOr(3, f.json.safeLength)
-		return f.results(lua.LBool(f.json.sparseAsObject), lua.LNumber(f.json.sparseRatio), lua.LNumber(f.json.safeLength))
+		return f.results(lua.Bool(f.json.sparseAsObject), lua.Number(f.json.sparseRatio), lua.Number(f.json.safeLength))
 	},
 }
 
@@ -41,7 +41,7 @@ type jsonSettings struct {
 	sparseAsObject          bool
 }
 
-var defaultJSONSettings = jsonSettings{digits: luaDigits, sparseRatio: 2, safeLength: 10}
+var defaultJSONSettings = jsonSettings{digits: lua.Digits, sparseRatio: 2, safeLength: 10}
 
 const maxJSONDepth = 1000
 
@@ -64,28 +64,28 @@ type jsonEncoder struct {
 }
 
 func encodeJSON(f frame) int {
-	if f.GetTop() != 1 {
-		f.badArgument(1, "expected 1 argument")
+	if f.Top() != 1 {
+		f.BadArgument(1, "expected 1 argument")
 	}
 	e := jsonEncoder{f, buffer{frame: f}}
-	e.encode(f.Get(1), 1)
+	e.encode(f.At(1), 1)
 	return f.result(e.out.value())
 }
 
-func (e *jsonEncoder) encode(value lua.LValue, depth int) {
-	e.work(2)
+func (e *jsonEncoder) encode(value lua.Value, depth int) {
+	e.Work(2)
 	switch v := value.(type) {
-	case lua.LString:
+	case lua.String:
 		e.out.addQuoted(string(v), &jsonEscapes)
-	case lua.LNumber:
+	case lua.Number:
 		e.out.add(e.digits(float64(v)))
-	case lua.LBool:
-		e.out.add(v.String())
-	case *lua.LNilType, *lua.LUserData:
+	case lua.Bool:
+		e.out.add(lua.Describe(v))
+	case nil, lua.Null:
 		e.out.add("null")
-	case *lua.LTable:
+	case *lua.Table:
 		if depth > maxJSONDepth {
-			e.fail("Cannot serialise, excessive nesting (%d)", depth)
+			e.Fail("Cannot serialise, excessive nesting (%d)", depth)
 		}
 		if length := e.arrayLength(v); length > 0 {
 			e.encodeArray(v, length, depth+1)
@@ -93,22 +93,22 @@ func (e *jsonEncoder) encode(value lua.LValue, depth int) {
 			e.encodeObject(v, depth+1)
 		}
 	default:
-		e.fail("Cannot serialise %s: type not supported", value.Type())
+		e.Fail("Cannot serialise %s: type not supported", lua.TypeOf(value))
 	}
 }
 
 func (e *jsonEncoder) digits(n float64) string {
 	if math.IsNaN(n) || math.IsInf(n, 0) {
-		e.fail("Cannot serialise number: must not be NaN or Inf")
+		e.Fail("Cannot serialise number: must not be NaN or Inf")
 	}
-	e.work(conversionSteps)
-	return formatFloat(n, 'g', e.json.digits)
+	e.Work(lua.ConversionSteps)
+	return lua.FormatFloat(n, 'g', e.json.digits)
 }
 
 // arrayShape returns a table's largest key and the number of its keys, or false unless all are positive integers.
-func (f frame) arrayShape(table *lua.LTable) (largest, count int, isArray bool) {
-	for key := range f.fields(table) {
-		place := placeOf(key)
+func (f frame) arrayShape(table *lua.Table) (largest, count int, isArray bool) {
+	for key := range f.All(table) {
+		place := lua.PlaceOf(key)
 		if place == 0 {
 			return 0, 0, false
 		}
@@ -118,41 +118,41 @@ func (f frame) arrayShape(table *lua.LTable) (largest, count int, isArray bool) 
 }
 
 // arrayLength returns zero for a table that is to be an object.
-func (e *jsonEncoder) arrayLength(table *lua.LTable) int {
+func (e *jsonEncoder) arrayLength(table *lua.Table) int {
 	length, count, _ := e.arrayShape(table)
 	sparse := e.json.sparseRatio > 0 && length > count*e.json.sparseRatio && length > e.json.safeLength
 	if !sparse {
 		return length
 	}
 	if !e.json.sparseAsObject {
-		e.fail("Cannot serialise table: excessively sparse array")
+		e.Fail("Cannot serialise table: excessively sparse array")
 	}
 	return 0
 }
 
-func (e *jsonEncoder) encodeArray(table *lua.LTable, length, depth int) {
+func (e *jsonEncoder) encodeArray(table *lua.Table, length, depth int) {
 	e.out.add("[")
 	for i := 1; i <= length; i++ {
 		if i > 1 {
 			e.out.add(",")
 		}
-		e.encode(e.item(table, i), depth)
+		e.encode(table.Item(i), depth)
 	}
 	e.out.add("]")
 }
 
-func (e *jsonEncoder) encodeObject(table *lua.LTable, depth int) {
+func (e *jsonEncoder) encodeObject(table *lua.Table, depth int) {
 	e.out.add("{")
 	separator := ""
-	for key, value := range e.fields(table) {
+	for key, value := range e.All(table) {
 		e.out.add(separator)
 		switch k := key.(type) {
-		case lua.LString:
+		case lua.String:
 			e.out.addQuoted(string(k), &jsonEscapes)
-		case lua.LNumber:
+		case lua.Number:
 			e.out.addQuoted(e.digits(float64(k)), &jsonEscapes)
 		default:
-			e.fail("Cannot serialise %s: table key must be a number or string", key.Type())
+			e.Fail("Cannot serialise %s: table key must be a number or string", lua.TypeOf(key))
 		}
 		e.out.add(":")
 		e.encode(value, depth)
@@ -187,16 +187,16 @@ type jsonDecoder struct {
 	// The present token. One that is malformed has the problem as its kind.
 	kind   jsonToken
 	start  int
-	scalar lua.LValue // Or nil.
+	scalar lua.Value // Or nil.
 }
 
 func decodeJSON(f frame) int {
-	if f.GetTop() != 1 {
-		f.badArgument(1, "expected 1 argument")
+	if f.Top() != 1 {
+		f.BadArgument(1, "expected 1 argument")
 	}
 	d := jsonDecoder{frame: f, source: f.text(1)}
 	d.rest = d.source
-	f.work(steps(len(d.source) / 4))
+	f.Work(lua.Steps(len(d.source) / 4))
 	d.advance()
 	value := d.decode(1)
 	d.advance()
@@ -206,12 +206,12 @@ func decodeJSON(f frame) int {
 
 func (d *jsonDecoder) expect(kind jsonToken, wanted string) {
 	if d.kind != kind {
-		d.fail("Expected %s but found %s at character %d", wanted, d.kind, d.start+1)
+		d.Fail("Expected %s but found %s at character %d", wanted, d.kind, d.start+1)
 	}
 }
 
 // decode takes the value that starts with the present token, and stops at its last.
-func (d *jsonDecoder) decode(depth int) lua.LValue {
+func (d *jsonDecoder) decode(depth int) lua.Value {
 	if d.scalar != nil {
 		return d.scalar
 	}
@@ -219,19 +219,19 @@ func (d *jsonDecoder) decode(depth int) lua.LValue {
 		d.expect(arrayBegin, "value")
 	}
 	if depth > maxJSONDepth {
-		d.fail("Found too many nested data structures (%d) at character %d", depth, d.start+1)
+		d.Fail("Found too many nested data structures (%d) at character %d", depth, d.start+1)
 	}
-	table, end, wanted := d.newTable(0), arrayEnd, "comma or array end"
+	table, end, wanted := d.NewTable(0, 0), arrayEnd, "comma or array end"
 	if d.kind == objectBegin {
 		end, wanted = objectEnd, "comma or object end"
 	}
 	d.advance()
 	for count := 1; d.kind != end || count > 1; count++ {
-		key := numberOf(float64(count))
+		key := lua.NumberOf(float64(count))
 		if end == objectEnd {
 			key = d.decodeKey()
 		}
-		d.set(table, key, d.decode(depth+1))
+		d.RawSet(table, key, d.decode(depth+1))
 		d.advance()
 		if d.kind == end {
 			break
@@ -242,7 +242,7 @@ func (d *jsonDecoder) decode(depth int) lua.LValue {
 	return table
 }
 
-func (d *jsonDecoder) decodeKey() lua.LValue {
+func (d *jsonDecoder) decodeKey() lua.Value {
 	d.expect(jsonString, "object key string")
 	key := d.scalar
 	d.advance()
@@ -252,7 +252,7 @@ func (d *jsonDecoder) decodeKey() lua.LValue {
 }
 
 func (d *jsonDecoder) advance() {
-	d.work(2)
+	d.Work(2)
 	d.rest = strings.TrimLeft(d.rest, " \t\r\n")
 	d.start, d.scalar = len(d.source)-len(d.rest), nil
 	switch {
@@ -262,13 +262,13 @@ func (d *jsonDecoder) advance() {
 		d.kind, d.rest = punctuation[d.rest[0]], d.rest[1:]
 	case d.rest[0] == '"':
 		d.readString()
-	case d.readWord("true", jsonBoolean, lua.LTrue), d.readWord("false", jsonBoolean, lua.LFalse), d.readWord("null", jsonNull, d.null):
+	case d.readWord("true", jsonBoolean, lua.Bool(true)), d.readWord("false", jsonBoolean, lua.Bool(false)), d.readWord("null", jsonNull, lua.Null{}):
 	default:
 		d.readNumber()
 	}
 }
 
-func (d *jsonDecoder) readWord(word string, kind jsonToken, value lua.LValue) (found bool) {
+func (d *jsonDecoder) readWord(word string, kind jsonToken, value lua.Value) (found bool) {
 	if d.rest, found = strings.CutPrefix(d.rest, word); found {
 		d.kind, d.scalar = kind, value
 	}
@@ -281,10 +281,10 @@ func (d *jsonDecoder) readNumber() {
 	if end < 0 {
 		end = len(d.rest)
 	}
-	n, ok := d.parse(d.rest[:end])
+	n, ok := d.Parse(d.rest[:end])
 	switch first := d.rest[0]; {
 	case ok && first != '.':
-		d.kind, d.scalar, d.rest = jsonNumber, numberOf(n), d.rest[end:]
+		d.kind, d.scalar, d.rest = jsonNumber, lua.NumberOf(n), d.rest[end:]
 	case first == '-' || first == '+' || isDigit(first):
 		d.kind = "invalid number"
 	default:
@@ -302,7 +302,7 @@ func (d *jsonDecoder) readString() {
 		plain := d.rest[:end]
 		d.rest = d.rest[end:]
 		if strings.HasPrefix(d.rest, `"`) {
-			d.kind, d.scalar, d.rest = jsonString, lua.LString(plain), d.rest[1:]
+			d.kind, d.scalar, d.rest = jsonString, lua.String(plain), d.rest[1:]
 			if out.bytes != nil {
 				out.add(plain)
 				d.scalar = out.value()
@@ -319,7 +319,7 @@ func (d *jsonDecoder) readString() {
 
 func (d *jsonDecoder) readEscape(out *buffer) (problem jsonToken) {
 	const unitBytes = len(`\u0000`)
-	d.work(2)
+	d.Work(2)
 	switch {
 	case !strings.HasPrefix(d.rest, `\`):
 		return "unexpected end of string"

@@ -3,10 +3,10 @@ package script
 import (
 	"math"
 
-	lua "github.com/yuin/gopher-lua"
+	"github.com/cascade-kv/cascade/internal/server/script/lua"
 )
 
-var mathConstants = map[string]lua.LValue{"pi": lua.LNumber(math.Pi), "huge": lua.LNumber(math.Inf(1))}
+var mathConstants = constants{"pi": lua.Number(math.Pi), "huge": lua.Number(math.Inf(1))}
 
 var mathLibrary = natives{
 	"abs": ofOne(math.Abs), "ceil": ofOne(math.Ceil), "floor": ofOne(math.Floor), "sqrt": ofOne(math.Sqrt),
@@ -16,21 +16,21 @@ var mathLibrary = natives{
 	"sinh": ofOne(math.Sinh), "cosh": ofOne(math.Cosh), "tanh": ofOne(math.Tanh),
 	"deg": ofOne(func(n float64) float64 { return n / (math.Pi / 180) }),
 	"rad": ofOne(func(n float64) float64 { return n * (math.Pi / 180) }),
-	"pow": func(f frame) int { return f.resultNumber(f.power(f.number(1), f.number(2))) },
+	"pow": func(f frame) int { return f.resultNumber(f.Power(f.number(1), f.number(2))) },
 	"mod": remainder, "fmod": remainder,
 	"min":   extreme(func(n, best float64) bool { return n < best }),
 	"max":   extreme(func(n, best float64) bool { return n > best }),
 	"ldexp": func(f frame) int { return f.resultNumber(math.Ldexp(f.number(1), f.integer(2))) },
 	"frexp": func(f frame) int {
 		fraction, exponent := math.Frexp(f.number(1))
-		return f.results(lua.LNumber(fraction), lua.LNumber(exponent))
+		return f.results(lua.Number(fraction), lua.Number(exponent))
 	},
 	"modf": func(f frame) int {
 		whole, fraction := math.Modf(f.number(1))
 		if math.IsInf(whole, 0) {
 			fraction = 0
 		}
-		return f.results(lua.LNumber(whole), lua.LNumber(fraction))
+		return f.results(lua.Number(whole), lua.Number(fraction))
 	},
 	"random": drawNumber,
 	"randomseed": func(f frame) int {
@@ -61,14 +61,14 @@ func remainder(f frame) int {
 	a, b := f.number(1), f.number(2)
 	_, high := math.Frexp(a)
 	_, low := math.Frexp(b)
-	f.work(steps(max(high-low, 0)))
+	f.Work(lua.Steps(max(high-low, 0)))
 	return f.resultNumber(math.Mod(a, b))
 }
 
 func extreme(better func(n, best float64) bool) native {
 	return func(f frame) int {
 		best := f.number(1)
-		for i := 2; i <= f.GetTop(); i++ {
+		for i := 2; i <= f.Top(); i++ {
 			if n := f.number(i); better(n, best) {
 				best = n
 			}
@@ -95,7 +95,7 @@ func drawNumber(f frame) int {
 		f.random = rand48{f.request.Random(), true}
 	}
 	fraction, low, high := f.random.fraction(), 1, 0
-	switch f.GetTop() {
+	switch f.Top() {
 	case 0:
 		return f.resultNumber(fraction)
 	case 1:
@@ -103,10 +103,10 @@ func drawNumber(f frame) int {
 	case 2:
 		low, high = f.integer(1), f.integer(2)
 	default:
-		f.fail("wrong number of arguments")
+		f.Fail("wrong number of arguments")
 	}
 	if low > high {
-		f.badArgument(f.GetTop(), "interval is empty")
+		f.BadArgument(f.Top(), "interval is empty")
 	}
 	return f.resultNumber(math.Floor(fraction*float64(high-low+1)) + float64(low))
 }

@@ -3,16 +3,16 @@ package script
 import (
 	"math"
 
-	lua "github.com/yuin/gopher-lua"
+	"github.com/cascade-kv/cascade/internal/server/script/lua"
 )
 
 // This file is cmsgpack, which knows the first version of MessagePack.
 
 var msgpackLibrary = natives{
 	"pack":         packMessages,
-	"unpack":       func(f frame) int { return f.unpackMessages(math.MaxInt, 0, false) },
-	"unpack_one":   func(f frame) int { return f.unpackMessages(1, f.integerOr(2, 0), true) },
-	"unpack_limit": func(f frame) int { return f.unpackMessages(f.integer(2), f.integerOr(3, 0), true) },
+	"unpack":       func(f frame) int { return f.unpackMessages(0, 0) },
+	"unpack_one":   func(f frame) int { return f.unpackMessages(1, f.integerOr(2, 0)) },
+	"unpack_limit": func(f frame) int { return f.unpackMessages(f.integer(2), f.integerOr(3, 0)) },
 }
 
 // The first bytes of values. Each of the later ones is followed by those for twice as many bytes.
@@ -37,12 +37,12 @@ const (
 )
 
 func packMessages(f frame) int {
-	if f.GetTop() == 0 {
-		f.badArgument(0, "MessagePack pack needs input.")
+	if f.Top() == 0 {
+		f.BadArgument(0, "MessagePack pack needs input.")
 	}
 	out := buffer{frame: f}
-	for i := range f.GetTop() {
-		f.pack(&out, f.Get(i+1), 0)
+	for i := range f.Top() {
+		f.pack(&out, f.At(i+1), 0)
 	}
 	return f.result(out.value())
 }
@@ -64,21 +64,21 @@ func (b *buffer) addCount(short byte, shortBelow uint64, first byte, size int, n
 	}
 }
 
-func (f frame) pack(out *buffer, value lua.LValue, depth int) {
-	f.work(2)
+func (f frame) pack(out *buffer, value lua.Value, depth int) {
+	f.Work(2)
 	switch v := value.(type) {
-	case lua.LString:
+	case lua.String:
 		out.addCount(packedShortText, 32, packedText8, 1, uint64(len(v)))
 		out.add(string(v))
-	case lua.LNumber:
+	case lua.Number:
 		packNumber(out, float64(v))
-	case lua.LBool:
+	case lua.Bool:
 		if v {
 			out.addBytes(packedTrue)
 		} else {
 			out.addBytes(packedFalse)
 		}
-	case *lua.LTable:
+	case *lua.Table:
 		f.packTable(out, v, depth)
 	default:
 		out.addBytes(packedNil)
@@ -86,12 +86,12 @@ func (f frame) pack(out *buffer, value lua.LValue, depth int) {
 }
 
 func packNumber(out *buffer, n float64) {
-	switch whole := truncate(n); {
-	case isInteger(n) && whole >= 0:
+	switch whole := lua.Truncate(n); {
+	case lua.IsInteger(n) && whole >= 0:
 		out.addCount(0, packedShortMap, packedUint8, 1, uint64(whole))
-	case isInteger(n) && whole >= -32:
+	case lua.IsInteger(n) && whole >= -32:
 		out.addBytes(byte(whole))
-	case isInteger(n):
+	case lua.IsInteger(n):
 		out.addSized(packedInt8, 1, func(bits int) bool { return whole >= -1<<(bits-1) }, uint64(whole))
 	case float64(float32(n)) == n:
 		out.addBytes(packedFloat32)
@@ -102,47 +102,51 @@ func packNumber(out *buffer, n float64) {
 	}
 }
 
-func (f frame) packTable(out *buffer, table *lua.LTable, depth int) {
+func (f frame) packTable(out *buffer, table *lua.Table, depth int) {
 	switch length, count, isArray := f.arrayShape(table); {
 	case depth == maxPackedDepth:
 		out.addBytes(packedNil)
 	case isArray && length == count:
 		out.addCount(packedShortArray, 16, packedArray16, 2, uint64(length))
 		for i := range length {
-			f.pack(out, f.item(table, i+1), depth+1)
+			f.pack(out, table.Item(i+1), depth+1)
 		}
 	default:
 		out.addCount(packedShortMap, 16, packedMap16, 2, uint64(f.countFields(table)))
-		for key, value := range f.fields(table) {
+		for key, value := range f.All(table) {
 			f.pack(out, key, depth+1)
 			f.pack(out, value, depth+1)
 		}
 	}
 }
 
-// unpackMessages can put the offset of the next message before its results, which is -1 at the end.
-func (f frame) unpackMessages(most, offset int, tellsOffset bool) int {
+// unpackMessages takes all for a limit and an offset of zero. Otherwise its first result is the offset of the next message, or -1 at the end.
+func (f frame) unpackMessages(most, offset int) int {
 	all := f.text(1)
 	if offset < 0 || most < 0 {
-		f.fail("Invalid request to unpack with offset of %d and limit of %d.", offset, most)
+		f.Fail("Invalid request to unpack with offset of %d and limit of %d.", offset, most)
 	}
 	if offset > len(all) {
-		f.fail("Start offset %d greater than input length %d.", offset, len(all))
+		f.Fail("Start offset %d greater than input length %d.", offset, len(all))
+	}
+	tellsOffset := most != 0 || offset != 0
+	if !tellsOffset {
+		most = math.MaxInt
 	}
 	u := unpacker{f, all[offset:]}
 	f.SetTop(0)
-	for u.rest != "" && f.GetTop() < most {
-		if f.GetTop() == maxResults {
-			f.fail("stack overflow (too many return values at once)")
+	for u.rest != "" && f.Top() < most {
+		if f.Top() == maxResults {
+			f.Fail("stack overflow (too many return values at once)")
 		}
 		f.Push(u.unpack(0))
 	}
 	if tellsOffset && u.rest == "" {
-		f.Insert(lua.LNumber(-1), 1)
+		f.Prepend(lua.Number(-1))
 	} else if tellsOffset {
-		f.Insert(lua.LNumber(len(all)-len(u.rest)), 1)
+		f.Prepend(lua.Number(len(all) - len(u.rest)))
 	}
-	return f.GetTop()
+	return f.Top()
 }
 
 type unpacker struct {
@@ -152,7 +156,7 @@ type unpacker struct {
 
 func (u *unpacker) take(bytes uint64) (taken string) {
 	if bytes > uint64(len(u.rest)) {
-		u.fail("Missing bytes in input.")
+		u.Fail("Missing bytes in input.")
 	}
 	taken, u.rest = u.rest[:bytes], u.rest[bytes:]
 	return taken
@@ -160,52 +164,52 @@ func (u *unpacker) take(bytes uint64) (taken string) {
 
 func (u *unpacker) unsigned(bytes uint64) uint64 { return integerIn(u.take(bytes), bigEndian) }
 
-func (u *unpacker) unpack(depth int) lua.LValue {
-	u.work(3)
+func (u *unpacker) unpack(depth int) lua.Value {
+	u.Work(3)
 	switch first := u.unsigned(1); {
 	case first < packedShortMap || first >= packedNegative:
-		return numberOf(float64(int8(first)))
+		return lua.NumberOf(float64(int8(first)))
 	case first < packedShortArray:
 		return u.unpackTable(first-packedShortMap, true, depth)
 	case first < packedShortText:
 		return u.unpackTable(first-packedShortArray, false, depth)
 	case first < packedNil:
-		return lua.LString(u.take(first - packedShortText))
+		return lua.String(u.take(first - packedShortText))
 	case first == packedNil:
-		return lua.LNil
+		return nil
 	case first == packedFalse || first == packedTrue:
-		return lua.LBool(first == packedTrue)
+		return lua.Bool(first == packedTrue)
 	case first == packedFloat32:
-		return lua.LNumber(math.Float32frombits(uint32(u.unsigned(4))))
+		return lua.Number(math.Float32frombits(uint32(u.unsigned(4))))
 	case first == packedFloat64:
-		return lua.LNumber(math.Float64frombits(u.unsigned(8)))
+		return lua.Number(math.Float64frombits(u.unsigned(8)))
 	case first-packedUint8 < 4:
-		return lua.LNumber(u.unsigned(1 << (first - packedUint8)))
+		return lua.Number(u.unsigned(1 << (first - packedUint8)))
 	case first-packedInt8 < 4:
 		size := 1 << (first - packedInt8)
-		return lua.LNumber(signed(u.unsigned(uint64(size)), size))
+		return lua.Number(signed(u.unsigned(uint64(size)), size))
 	case first-packedText8 < 3:
-		return lua.LString(u.take(u.unsigned(1 << (first - packedText8))))
+		return lua.String(u.take(u.unsigned(1 << (first - packedText8))))
 	case first >= packedMap16:
 		return u.unpackTable(u.unsigned(2<<(first-packedMap16)), true, depth)
 	case first >= packedArray16:
 		return u.unpackTable(u.unsigned(2<<(first-packedArray16)), false, depth)
 	}
-	u.fail("Bad data format in input.")
+	u.Fail("Bad data format in input.")
 	return nil
 }
 
-func (u *unpacker) unpackTable(count uint64, hasKeys bool, depth int) lua.LValue {
+func (u *unpacker) unpackTable(count uint64, hasKeys bool, depth int) lua.Value {
 	if depth == maxUnpackedDepth {
-		u.fail("stack overflow (the input is nested too deeply)")
+		u.Fail("stack overflow (the input is nested too deeply)")
 	}
-	table := u.newTable(0)
+	table := u.NewTable(0, 0)
 	for i := range count {
-		key := numberOf(float64(i + 1))
+		key := lua.NumberOf(float64(i + 1))
 		if hasKeys {
 			key = u.unpack(depth + 1)
 		}
-		u.set(table, key, u.unpack(depth+1))
+		u.RawSet(table, key, u.unpack(depth+1))
 	}
 	return table
 }

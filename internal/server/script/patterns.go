@@ -3,7 +3,7 @@ package script
 import (
 	"strings"
 
-	lua "github.com/yuin/gopher-lua"
+	"github.com/cascade-kv/cascade/internal/server/script/lua"
 )
 
 // This file has Lua's patterns. They backtrack, so each attempt at a byte is charged.
@@ -55,7 +55,7 @@ func (m *matcher) search(from int) (start, end int) {
 func (m *matcher) match(at, p int) int {
 	m.depth++
 	if m.depth > maxPatternDepth {
-		m.fail("pattern too complex")
+		m.Fail("pattern too complex")
 	}
 	end := m.matchRest(at, p)
 	m.depth--
@@ -63,7 +63,7 @@ func (m *matcher) match(at, p int) int {
 }
 
 func (m *matcher) matchRest(at, p int) int {
-	for ; at != noMatch; m.work(1) {
+	for ; at != noMatch; m.Work(1) {
 		rest := m.pattern[p:]
 		switch {
 		case rest == "":
@@ -118,7 +118,7 @@ func (m *matcher) repeat(at int, class string, p int) int {
 		if whole := m.match(end, p+1); whole != noMatch {
 			return whole
 		}
-		m.work(1)
+		m.Work(1)
 	}
 	return noMatch
 }
@@ -128,7 +128,7 @@ func (m *matcher) classAt(p int) string {
 	rest := m.pattern[p:]
 	switch {
 	case rest == "%":
-		m.fail("malformed pattern (ends with '%%')")
+		m.Fail("malformed pattern (ends with '%%')")
 	case rest[0] == '%':
 		return rest[:2]
 	case rest[0] != '[':
@@ -140,20 +140,20 @@ func (m *matcher) classAt(p int) string {
 	}
 	for i := first; i < len(rest); i++ {
 		if rest[i] == ']' && i > first {
-			m.scan(4 * i)
+			m.Scan(4 * i)
 			return rest[:i+1]
 		}
 		if rest[i] == '%' {
 			i++
 		}
 	}
-	m.scan(len(rest))
-	m.fail("malformed pattern (missing ']')")
+	m.Scan(len(rest))
+	m.Fail("malformed pattern (missing ']')")
 	return ""
 }
 
 func (m *matcher) fits(at int, class string) bool {
-	m.work(1 + steps(len(class)/4))
+	m.Work(1 + lua.Steps(len(class)/4))
 	return at < len(m.text) && inClass(m.text[at], class)
 }
 
@@ -193,7 +193,7 @@ var namedClasses = ['z' + 1]func(byte) bool{
 	'a': isLetter, 'd': isDigit, 'l': isLower, 'u': isUpper,
 	'c': func(c byte) bool { return c < ' ' || c == 0x7f },
 	'p': func(c byte) bool { return '!' <= c && c <= '~' && !isLetter(c) && !isDigit(c) },
-	's': func(c byte) bool { return strings.IndexByte(spaces, c) >= 0 },
+	's': func(c byte) bool { return strings.IndexByte(lua.Spaces, c) >= 0 },
 	'w': func(c byte) bool { return isLetter(c) || isDigit(c) },
 	'x': func(c byte) bool { return isDigit(c) || c|0x20-'a' <= 'f'-'a' },
 	'z': func(c byte) bool { return c == 0 },
@@ -208,7 +208,7 @@ func inNamedClass(c, name byte) bool {
 
 func (m *matcher) open(at, p, length int) int {
 	if len(m.captures) == maxCaptures {
-		m.fail("too many captures")
+		m.Fail("too many captures")
 	}
 	m.captures = append(m.captures, capture{at, length})
 	end := m.match(at, p)
@@ -230,18 +230,18 @@ func (m *matcher) close(at, p int) int {
 		}
 		return end
 	}
-	return m.fail("invalid pattern capture")
+	return m.Fail("invalid pattern capture")
 }
 
 func (m *matcher) balance(at int, pair string) int {
 	if len(pair) < 2 {
-		m.fail("unbalanced pattern")
+		m.Fail("unbalanced pattern")
 	}
 	if at == len(m.text) || m.text[at] != pair[0] {
 		return noMatch
 	}
 	for i, open := at+1, 1; i < len(m.text); i++ {
-		m.work(1)
+		m.Work(1)
 		switch m.text[i] {
 		case pair[1]:
 			if open--; open == 0 {
@@ -256,7 +256,7 @@ func (m *matcher) balance(at int, pair string) int {
 
 func (m *matcher) frontier(at, p int) (end, next int) {
 	if !strings.HasPrefix(m.pattern[p:], "[") {
-		m.fail("missing '[' after '%%f' in pattern")
+		m.Fail("missing '[' after '%%f' in pattern")
 	}
 	class := m.classAt(p)
 	var before, after byte
@@ -275,10 +275,10 @@ func (m *matcher) frontier(at, p int) (end, next int) {
 // again matches the text of an earlier capture.
 func (m *matcher) again(at, n int) int {
 	if n < 0 || n >= len(m.captures) || m.captures[n].length == openCapture {
-		m.fail("invalid capture index")
+		m.Fail("invalid capture index")
 	}
 	c := m.captures[n]
-	m.scan(max(c.length, 0))
+	m.Scan(max(c.length, 0))
 	if c.length == placeCapture || !strings.HasPrefix(m.text[at:], m.text[c.start:][:c.length]) {
 		return noMatch
 	}
@@ -286,19 +286,19 @@ func (m *matcher) again(at, n int) int {
 }
 
 // captured returns a capture of a match. A pattern without any has the whole match as its first.
-func (m *matcher) captured(n, start, end int) lua.LValue {
-	m.work(2)
+func (m *matcher) captured(n, start, end int) lua.Value {
+	m.Work(2)
 	switch {
 	case n == 0 && len(m.captures) == 0:
-		return lua.LString(m.text[start:end])
+		return lua.String(m.text[start:end])
 	case n >= len(m.captures):
-		m.fail("invalid capture index")
+		m.Fail("invalid capture index")
 	case m.captures[n].length == openCapture:
-		m.fail("unfinished capture")
+		m.Fail("unfinished capture")
 	case m.captures[n].length == placeCapture:
-		return lua.LNumber(m.captures[n].start + 1)
+		return lua.Number(m.captures[n].start + 1)
 	}
-	return lua.LString(m.text[m.captures[n].start:][:m.captures[n].length])
+	return lua.String(m.text[m.captures[n].start:][:m.captures[n].length])
 }
 
 // pushCaptures pushes all of them, and at least so many.
@@ -315,16 +315,16 @@ func (m *matcher) startOfSearch() int {
 }
 
 func findText(f frame) int {
-	m := f.newMatcher(!lua.LVAsBool(f.Get(4)))
+	m := f.newMatcher(!lua.IsTrue(f.At(4)))
 	var start, end int
-	f.scan(len(m.pattern))
-	if lua.LVAsBool(f.Get(4)) || !m.anchored && !strings.ContainsAny(m.pattern, "^$*+?.([%-") {
+	f.Scan(len(m.pattern))
+	if lua.IsTrue(f.At(4)) || !m.anchored && !strings.ContainsAny(m.pattern, "^$*+?.([%-") {
 		start, end = m.searchPlainly(m.startOfSearch())
 	} else {
 		start, end = m.search(m.startOfSearch())
 	}
 	if end == noMatch {
-		return f.result(lua.LNil)
+		return f.result(nil)
 	}
 	return f.resultCount(start+1) + f.resultCount(end) + m.pushCaptures(0, start, end)
 }
@@ -336,11 +336,11 @@ func (m *matcher) searchPlainly(from int) (start, end int) {
 	for start = from; start+len(m.pattern) <= len(m.text); start++ {
 		skipped := strings.Index(m.text[start:], head)
 		if skipped < 0 {
-			m.scan(len(m.text) - start)
+			m.Scan(len(m.text) - start)
 			break
 		}
 		start += skipped
-		m.scan(skipped + len(m.pattern))
+		m.Scan(skipped + len(m.pattern))
 		if strings.HasPrefix(m.text[start:], m.pattern) {
 			return start, start + len(m.pattern)
 		}
@@ -352,31 +352,31 @@ func matchText(f frame) int {
 	m := f.newMatcher(true)
 	start, end := m.search(m.startOfSearch())
 	if end == noMatch {
-		return f.result(lua.LNil)
+		return f.result(nil)
 	}
 	return m.pushCaptures(1, start, end)
 }
 
 func matchEach(f frame) int {
-	f.allocate(2 * functionBytes)
+	const matcherBytes = 192
+	f.Allocate(lua.FunctionBytes + matcherBytes)
 	m, from := f.newMatcher(false), 0
-	return f.result(f.function(f.name, func(caller frame) int {
-		m.frame = caller
+	return f.result(native(func(frame) int {
 		start, end := m.search(from)
 		if end == noMatch {
 			return 0
 		}
 		from = max(end, start+1)
 		return m.pushCaptures(1, start, end)
-	}))
+	}).function())
 }
 
 func replaceEach(f frame) int {
-	m, replacement := f.newMatcher(true), f.Get(3)
-	if text, is := f.toText(replacement); is {
+	m, replacement := f.newMatcher(true), f.At(3)
+	if text, is := f.ToText(replacement); is {
 		replacement = text
-	} else if t := replacement.Type(); t != lua.LTFunction && t != lua.LTTable {
-		f.badArgument(3, "string/function/table expected")
+	} else if !lua.Is[*lua.Function](replacement) && !lua.Is[*lua.Table](replacement) {
+		f.BadArgument(3, "string/function/table expected")
 	}
 	out, copied, count := buffer{frame: f}, 0, 0
 	for from, most := 0, f.integerOr(4, len(m.text)+1); count < most && (count == 0 || !m.anchored); count++ {
@@ -392,35 +392,33 @@ func replaceEach(f frame) int {
 	return f.result(out.value()) + f.resultCount(count)
 }
 
-func (m *matcher) replace(out *buffer, replacement lua.LValue, start, end int) {
-	var value lua.LValue
+func (m *matcher) replace(out *buffer, replacement lua.Value, start, end int) {
+	var value lua.Value
 	switch r := replacement.(type) {
-	case lua.LString:
+	case lua.String:
 		m.expand(out, string(r), start, end)
 		return
-	case *lua.LTable:
-		value = m.index(r, m.captured(0, start, end))
+	case *lua.Table:
+		value = m.Index(r, m.captured(0, start, end))
 	default:
 		m.Push(r)
-		m.Call(m.pushCaptures(1, start, end), 1)
-		value = m.Get(-1)
-		m.Pop(1)
+		value = m.CallForOne(m.pushCaptures(1, start, end))
 	}
-	text, isText := m.toText(value)
+	text, isText := m.ToText(value)
 	switch {
 	case isText:
 		out.add(string(text))
-	case lua.LVIsFalse(value):
+	case !lua.IsTrue(value):
 		out.add(m.text[start:end])
 	default:
-		m.fail("invalid replacement value (a %s)", value.Type())
+		m.Fail("invalid replacement value (a %s)", lua.TypeOf(value))
 	}
 }
 
 // expand adds a replacement, in which %1 to %9 stand for captures, and %0 for the whole match.
 func (m *matcher) expand(out *buffer, rest string, start, end int) {
 	for {
-		m.work(1)
+		m.Work(1)
 		plain, after, found := strings.Cut(rest, "%")
 		out.add(plain)
 		switch {
@@ -432,7 +430,7 @@ func (m *matcher) expand(out *buffer, rest string, start, end int) {
 		case after[0] == '0':
 			out.add(m.text[start:end])
 		case isDigit(after[0]):
-			text, _ := m.toText(m.captured(int(after[0]-'1'), start, end))
+			text, _ := m.ToText(m.captured(int(after[0]-'1'), start, end))
 			out.add(string(text))
 		default:
 			out.addBytes(after[0])

@@ -6,32 +6,32 @@ import (
 	"strconv"
 	"strings"
 
-	lua "github.com/yuin/gopher-lua"
-
 	"github.com/cascade-kv/cascade/internal/protocol/command"
+	"github.com/cascade-kv/cascade/internal/server/script/lua"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 var redisLibrary = natives{
 	"call":               callOrThrow,
-	"pcall":              func(f frame) int { return f.result(f.callCommand(true)) },
+	"pcall":              func(f frame) int { return f.result(f.callCommand()) },
 	"error_reply":        errorReply,
 	"status_reply":       statusReply,
 	"sha1hex":            hashText,
 	"setresp":            setDialect,
 	"acl_check_cmd":      mayCall,
 	"set_repl":           setReplication,
-	"replicate_commands": func(f frame) int { return f.result(lua.LTrue) }, // Only effects are ever logged.
+	"replicate_commands": func(f frame) int { return f.result(lua.Bool(true)) }, // Only effects are ever logged.
 	"log":                discardLine,
 }
 
 const replicateAll = 3
 
-var redisConstants = map[string]lua.LValue{
-	"LOG_DEBUG": lua.LNumber(0), "LOG_VERBOSE": lua.LNumber(1), "LOG_NOTICE": lua.LNumber(2), "LOG_WARNING": lua.LNumber(3),
-	"REPL_NONE": lua.LNumber(0), "REPL_AOF": lua.LNumber(1), "REPL_SLAVE": lua.LNumber(2), "REPL_REPLICA": lua.LNumber(2),
-	"REPL_ALL":      lua.LNumber(replicateAll),
-	"REDIS_VERSION": lua.LString("7.2.0"), "REDIS_VERSION_NUM": lua.LNumber(0x070200),
+var redisConstants = constants{
+	"LOG_DEBUG": lua.Number(0), "LOG_VERBOSE": lua.Number(1), "LOG_NOTICE": lua.Number(2), "LOG_WARNING": lua.Number(3),
+	"REPL_NONE": lua.Number(0), "REPL_AOF": lua.Number(1), "REPL_SLAVE": lua.Number(2), "REPL_REPLICA": lua.Number(2),
+	"REPL_ALL":      lua.Number(replicateAll),
+	"REDIS_VERSION": lua.String("7.2.0"), "REDIS_VERSION_NUM": lua.Number(0x070200),
+	"VALKEY_VERSION": lua.String("7.2.0"), "VALKEY_VERSION_NUM": lua.Number(0x070200), "SERVER_NAME": lua.String("cascade"),
 }
 
 // Digest is the name of a script: its SHA-1, in lower-case hexadecimal.
@@ -44,26 +44,19 @@ func DigestOf(source []byte) (d Digest) {
 	return d
 }
 
-func callOrThrow(f frame) int { return f.result(f.throwIfError(f.callCommand(true))) }
-
-// runOrThrow spares the conversion of a reply that nobody uses. That of OK takes longer than most commands.
-func runOrThrow(f frame) int {
-	f.throwIfError(f.callCommand(false))
-	return 0
-}
-
-func (f frame) throwIfError(reply lua.LValue) lua.LValue {
-	if table, is := reply.(*lua.LTable); is && table.RawGetString("err") != lua.LNil {
-		f.Error(reply, 0)
+func callOrThrow(f frame) int {
+	reply := f.callCommand()
+	if table, is := reply.(*lua.Table); is && table.Field("err") != nil {
+		f.Throw(reply)
 	}
-	return reply
+	return f.result(reply)
 }
 
-func (f frame) errorTable(text string) lua.LValue { return f.tableWith("err", lua.LString(text)) }
+func (f frame) errorTable(text string) lua.Value { return f.tableWith("err", lua.String(text)) }
 
-// callCommand runs the command in the frame's arguments, and returns its error, or its reply if that is wanted.
-func (f frame) callCommand(wanted bool) lua.LValue {
-	if f.GetTop() == 0 {
+// callCommand runs the command in the frame's arguments, and returns its error, or its reply if the script uses that.
+func (f frame) callCommand() lua.Value {
+	if f.Top() == 0 {
 		return f.errorTable("ERR Please specify at least one argument for this call")
 	}
 	words, ok := f.words()
@@ -75,11 +68,11 @@ func (f frame) callCommand(wanted bool) lua.LValue {
 	}
 	reply := f.request.Call(words, f.dialect)
 	if reply == nil {
-		f.stop()
+		f.Stop()
 	}
-	f.allocate(len(reply))
-	if !wanted && reply[0] != '-' {
-		return lua.LNil
+	f.Allocate(len(reply))
+	if !f.ResultsAreUsed() && reply[0] != '-' {
+		return nil
 	}
 	value, _ := f.readReply(string(stringOf(reply)))
 	return value
@@ -88,22 +81,22 @@ func (f frame) callCommand(wanted bool) lua.LValue {
 // words copies the arguments, since effects may refer to them.
 func (f frame) words() (_ [][]byte, ok bool) {
 	const sliceBytes, numberBytes = 24, 32
-	words, size := make([][]byte, f.GetTop()), 0
+	words, size := make([][]byte, f.Top()), 0
 	for i := range words {
-		if text, is := f.Get(i + 1).(lua.LString); is {
+		if text, is := f.At(i + 1).(lua.String); is {
 			size += len(text)
 		} else {
 			size += numberBytes
 		}
 	}
-	f.allocate(size + sliceBytes*len(words))
+	f.Allocate(size + sliceBytes*len(words))
 	all := make([]byte, 0, size)
 	for i := range words {
 		start := len(all)
-		switch argument := f.Get(i + 1).(type) {
-		case lua.LString:
+		switch argument := f.At(i + 1).(type) {
+		case lua.String:
 			all = append(all, argument...)
-		case lua.LNumber:
+		case lua.Number:
 			all = appendDouble(all, float64(argument))
 		default:
 			return nil, false
@@ -116,28 +109,28 @@ func (f frame) words() (_ [][]byte, ok bool) {
 // appendDouble writes all the digits that a number has, unlike tostring.
 func appendDouble(dst []byte, n float64) []byte {
 	if n != n {
-		return append(dst, formatNumber(n)...)
+		return append(dst, lua.FormatNumber(n)...)
 	}
 	return command.AppendScore(dst, n)
 }
 
-func (f frame) time() lua.LValue {
+func (f frame) time() lua.Value {
 	const microsPerSecond = 1_000_000
 	if f.micros == 0 {
 		f.micros = f.interpreter.moment(f.request.Now())
 	}
-	f.work(2 * conversionSteps)
+	f.Work(2 * lua.ConversionSteps)
 	return f.listOf([][]byte{strconv.AppendInt(nil, f.micros/microsPerSecond, 10), strconv.AppendInt(nil, f.micros%microsPerSecond, 10)})
 }
 
 const badReplyArguments = "ERR wrong number or type of arguments"
 
 func errorReply(f frame) int {
-	given, isText := f.Get(1).(lua.LString)
-	if !isText || f.GetTop() != 1 {
+	given, isText := f.At(1).(lua.String)
+	if !isText || f.Top() != 1 {
 		return f.result(f.errorTable(badReplyArguments))
 	}
-	f.allocate(len(given))
+	f.Allocate(len(given))
 	text := strings.TrimRight(strings.TrimPrefix(string(given), "-"), "\r\n")
 	if !strings.Contains(text, " ") {
 		text = "ERR " + text
@@ -146,18 +139,18 @@ func errorReply(f frame) int {
 }
 
 func statusReply(f frame) int {
-	if f.Get(1).Type() != lua.LTString || f.GetTop() != 1 {
+	if !lua.Is[lua.String](f.At(1)) || f.Top() != 1 {
 		return f.result(f.errorTable(badReplyArguments))
 	}
-	return f.result(f.tableWith("ok", f.Get(1)))
+	return f.result(f.tableWith("ok", f.At(1)))
 }
 
 func hashText(f frame) int {
-	if f.GetTop() != 1 {
-		f.fail("wrong number of arguments")
+	if f.Top() != 1 {
+		f.Fail("wrong number of arguments")
 	}
-	text, _ := f.toText(f.Get(1))
-	f.allocate(len(text) + 4*len(Digest{}))
+	text, _ := f.ToText(f.At(1))
+	f.Allocate(len(text) + 4*len(Digest{}))
 	digest := DigestOf([]byte(text))
 	return f.resultText(string(digest[:]))
 }
@@ -165,7 +158,7 @@ func hashText(f frame) int {
 func setDialect(f frame) int {
 	version := f.integer(1)
 	if version != int(shard.RESP2) && version != int(shard.RESP3) {
-		f.fail("RESP version must be 2 or 3.")
+		f.Fail("RESP version must be 2 or 3.")
 	}
 	f.dialect = shard.Dialect(version)
 	return 0
@@ -175,22 +168,22 @@ func mayCall(f frame) int {
 	name := f.text(1)
 	allowed, known := f.request.MayCall([]byte(name[:min(len(name), command.MaxNameBytes+1)]))
 	if !known {
-		f.fail("Invalid command passed to redis.acl_check_cmd()")
+		f.Fail("Invalid command passed to redis.acl_check_cmd()")
 	}
-	return f.result(lua.LBool(allowed))
+	return f.result(lua.Bool(allowed))
 }
 
 func setReplication(f frame) int {
 	if f.integer(1) != replicateAll {
-		f.fail("Cascade replicates every write, so set_repl takes only REPL_ALL")
+		f.Fail("Cascade replicates every write, so set_repl takes only REPL_ALL")
 	}
 	return 0
 }
 
 // discardLine is redis.log. A server's log is its operator's, and must not hold users' data.
 func discardLine(f frame) int {
-	if f.GetTop() < 2 {
-		f.fail("redis.log() requires two arguments or more.")
+	if f.Top() < 2 {
+		f.Fail("redis.log() requires two arguments or more.")
 	}
 	return 0
 }

@@ -4,58 +4,57 @@ import (
 	"strconv"
 	"strings"
 
-	lua "github.com/yuin/gopher-lua"
-
+	"github.com/cascade-kv/cascade/internal/server/script/lua"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // readReply takes a reply of the engine, which is well-formed.
-func (f frame) readReply(reply string) (_ lua.LValue, rest string) {
+func (f frame) readReply(reply string) (_ lua.Value, rest string) {
 	line, rest, _ := strings.Cut(reply[1:], "\r\n")
-	f.work(2)
+	f.Work(2)
 	switch kind := reply[0]; kind {
 	case '+':
-		return f.tableWith("ok", lua.LString(line)), rest
+		return f.tableWith("ok", lua.String(line)), rest
 	case '-':
 		return f.errorTable(line), rest
 	case '_':
-		return lua.LNil, rest
+		return nil, rest
 	case ',':
-		n, _ := parseNumber(line)
-		return f.tableWith("double", lua.LNumber(n)), rest
+		n, _ := lua.ParseNumber(line)
+		return f.tableWith("double", lua.Number(n)), rest
 	default:
 		n, _ := strconv.ParseInt(line, 10, 64)
 		switch {
 		case kind == ':':
-			return numberOf(float64(n)), rest
+			return lua.NumberOf(float64(n)), rest
 		case n < 0:
-			return lua.LFalse, rest
+			return lua.Bool(false), rest
 		case kind == '$':
-			return lua.LString(rest[:n]), rest[int(n)+len("\r\n"):]
+			return lua.String(rest[:n]), rest[int(n)+len("\r\n"):]
 		}
 		return f.readElements(kind, int(n), rest)
 	}
 }
 
-func (f frame) readElements(kind byte, count int, rest string) (lua.LValue, string) {
+func (f frame) readElements(kind byte, count int, rest string) (lua.Value, string) {
 	if kind == '*' {
-		list := f.newTable(count)
-		for range count {
-			var item lua.LValue
+		list := f.NewTable(count, 0)
+		for i := range count {
+			var item lua.Value
 			item, rest = f.readReply(rest)
-			insidesOf(list).array = append(insidesOf(list).array, item)
+			f.SetItem(list, i+1, item)
 		}
 		return list, rest
 	}
-	table, name := f.newTable(0), "set"
+	table, name := f.NewTable(0, 0), lua.String("set")
 	for range count {
-		var key lua.LValue
+		var key lua.Value
 		key, rest = f.readReply(rest)
-		value := lua.LValue(lua.LTrue)
+		value := lua.Value(lua.Bool(true))
 		if kind == '%' {
 			value, rest = f.readReply(rest)
 		}
-		f.set(table, key, value)
+		f.RawSet(table, key, value)
 	}
 	if kind == '%' {
 		name = "map"
@@ -67,19 +66,19 @@ func (f frame) readElements(kind byte, count int, rest string) (lua.LValue, stri
 const maxReplyDepth = 200
 
 // writeReply words what a script has returned.
-func (f frame) writeReply(value lua.LValue, depth int) {
+func (f frame) writeReply(value lua.Value, depth int) {
 	const framingBytes = 16
-	f.allocate(framingBytes)
+	f.Allocate(framingBytes)
 	out := f.request.Reply
 	switch v := value.(type) {
-	case lua.LString:
-		f.allocate(2 * len(v))
+	case lua.String:
+		f.Allocate(2 * len(v))
 		out.Text(string(v))
-	case lua.LNumber:
-		out.Integer(truncate(float64(v)))
-	case lua.LBool:
+	case lua.Number:
+		out.Integer(lua.Truncate(float64(v)))
+	case lua.Bool:
 		f.writeBoolean(bool(v))
-	case *lua.LTable:
+	case *lua.Table:
 		if depth == maxReplyDepth {
 			out.Failure("ERR reached lua stack limit")
 		} else if !f.writeSpecial(v, depth+1) {
@@ -106,49 +105,43 @@ func (f frame) writeBoolean(is bool) {
 	}
 }
 
-func (f frame) writeList(list *lua.LTable, depth int) {
-	items := insidesOf(list).array
-	for i, item := range items {
-		if item == lua.LNil {
-			items = items[:i]
-			break
-		}
+func (f frame) writeList(list *lua.Table, depth int) {
+	count := 0
+	for list.Item(count+1) != nil {
+		count++
 	}
-	f.request.Reply.Array(len(items))
-	for _, item := range items {
-		f.writeReply(item, depth)
+	f.request.Reply.Array(count)
+	for i := range count {
+		f.writeReply(list.Item(i+1), depth)
 	}
 }
 
 // fieldOf returns a table's field, if it has the wanted type.
-func fieldOf[T lua.LValue](table *lua.LTable, name string) (T, bool) {
-	value, is := table.RawGetString(name).(T)
+func fieldOf[T lua.Value](table *lua.Table, name string) (T, bool) {
+	value, is := table.Field(name).(T)
 	return value, is
 }
 
 // writeSpecial words a table that stands for another kind of reply, and reports whether it is one.
-func (f frame) writeSpecial(table *lua.LTable, depth int) bool {
-	if len(insidesOf(table).strdict) == 0 {
-		return false
-	}
+func (f frame) writeSpecial(table *lua.Table, depth int) bool {
 	out := f.request.Reply
-	if text, is := fieldOf[lua.LString](table, "err"); is {
+	if text, is := fieldOf[lua.String](table, "err"); is {
 		out.Failure(f.oneLine(text))
-	} else if text, is := fieldOf[lua.LString](table, "ok"); is {
+	} else if text, is := fieldOf[lua.String](table, "ok"); is {
 		out.Status(f.oneLine(text))
-	} else if n, is := fieldOf[lua.LNumber](table, "double"); is {
+	} else if n, is := fieldOf[lua.Number](table, "double"); is {
 		f.writeLine(',', string(appendDouble(nil, float64(n))))
-	} else if digits, is := fieldOf[lua.LString](table, "big_number"); is {
+	} else if digits, is := fieldOf[lua.String](table, "big_number"); is {
 		f.writeLine('(', f.oneLine(digits))
-	} else if verbatim, is := fieldOf[*lua.LTable](table, "verbatim_string"); is {
+	} else if verbatim, is := fieldOf[*lua.Table](table, "verbatim_string"); is {
 		return f.writeVerbatim(verbatim)
-	} else if pairs, is := fieldOf[*lua.LTable](table, "map"); is {
+	} else if pairs, is := fieldOf[*lua.Table](table, "map"); is {
 		out.Map(f.countFields(pairs))
-		for key, value := range f.fields(pairs) {
+		for key, value := range f.All(pairs) {
 			f.writeReply(key, depth)
 			f.writeReply(value, depth)
 		}
-	} else if members, is := fieldOf[*lua.LTable](table, "set"); is {
+	} else if members, is := fieldOf[*lua.Table](table, "set"); is {
 		f.writeSet(members, depth)
 	} else {
 		return false
@@ -158,8 +151,8 @@ func (f frame) writeSpecial(table *lua.LTable, depth int) bool {
 
 var lineEnds = strings.NewReplacer("\r", " ", "\n", " ")
 
-func (f frame) oneLine(text lua.LString) string {
-	f.allocate(4 * len(text))
+func (f frame) oneLine(text lua.String) string {
+	f.Allocate(4 * len(text))
 	return lineEnds.Replace(string(text))
 }
 
@@ -172,15 +165,15 @@ func (f frame) writeLine(kind byte, text string) {
 	}
 }
 
-func (f frame) writeVerbatim(table *lua.LTable) bool {
-	format, hasFormat := fieldOf[lua.LString](table, "format")
-	text, hasText := fieldOf[lua.LString](table, "string")
+func (f frame) writeVerbatim(table *lua.Table) bool {
+	format, hasFormat := fieldOf[lua.String](table, "format")
+	text, hasText := fieldOf[lua.String](table, "string")
 	if !hasFormat || !hasText {
 		return false
 	}
 	out := f.request.Reply
 	start := len(out.Buf)
-	f.allocate(3 * len(text))
+	f.Allocate(3 * len(text))
 	if out.Dialect == shard.RESP2 {
 		out.Text(string(text))
 		return true
@@ -191,19 +184,19 @@ func (f frame) writeVerbatim(table *lua.LTable) bool {
 	return true
 }
 
-func (f frame) writeSet(members *lua.LTable, depth int) {
+func (f frame) writeSet(members *lua.Table, depth int) {
 	out, kind := f.request.Reply, byte('*')
 	if out.Dialect == shard.RESP3 {
 		kind = '~'
 	}
 	out.Header(kind, int64(f.countFields(members)))
-	for member := range f.fields(members) {
+	for member := range f.All(members) {
 		f.writeReply(member, depth)
 	}
 }
 
-func (f frame) countFields(table *lua.LTable) (count int) {
-	for range f.fields(table) {
+func (f frame) countFields(table *lua.Table) (count int) {
+	for range f.All(table) {
 		count++
 	}
 	return count

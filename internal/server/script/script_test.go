@@ -3,13 +3,10 @@ package script
 import (
 	"fmt"
 	"os"
-	"reflect"
 	"runtime"
 	"strconv"
 	"strings"
 	"testing"
-
-	lua "github.com/yuin/gopher-lua"
 
 	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
@@ -97,18 +94,6 @@ func TestScriptsReplyAsInValkey(t *testing.T) {
 	}
 }
 
-func TestTablesHaveTheKnownLayout(t *testing.T) {
-	theirs, ours := reflect.TypeFor[lua.LTable](), reflect.TypeFor[insides]()
-	if theirs.Size() != ours.Size() {
-		t.Fatalf("a table has %d bytes, and not %d", theirs.Size(), ours.Size())
-	}
-	for i := range ours.NumField() {
-		if a, b := theirs.Field(i), ours.Field(i); a.Name != b.Name || a.Type != b.Type || a.Offset != b.Offset {
-			t.Errorf("a table has %v in the place of %v", a, b)
-		}
-	}
-}
-
 // hogs would each take minutes or gigabytes, were some operation not charged.
 var hogs = map[string]string{
 	"loop":             "while true do end",
@@ -161,8 +146,24 @@ var hogs = map[string]string{
 	"failing commands": "while true do redis.pcall('get','elsewhere') end",
 	"large values":     "redis.call('set',KEYS[1],('x'):rep(1e6)) local t={} while true do t[#t+1]=redis.call('get',KEYS[1]) end",
 	"many writes":      "for i=1,1e9 do redis.call('set','{t}'..i,('x'):rep(1000)) end",
-	"many functions":   "local _ " + strings.Repeat("_=function()end ", 15_000),
-	"many constants":   "return {" + numbered("%d,", 35_000) + "}",
+	"many functions":   "local _ while true do " + strings.Repeat("_=function()end ", 15_000) + "end",
+	"many constants":   "while true do local _={" + numbered("%d,", 35_000) + "} end",
+	"long chain":       "local a=1 while true do local _=" + strings.Repeat("a+", 100_000) + "1 end",
+	"deep chains":      "local function f() return f()" + strings.Repeat(".a", 50_000) + " end f()",
+	"deep throws":      "local function f(n) if n==0 then error() end f(n-1) end while true do pcall(f,5000) end",
+	"deep varargs":     "local function f(...) f(...) end f(unpack({},1,7000))",
+	"many locals":      "local function f() if false then local " + numbered("a%d,", 190) + "z end end while true do f() end",
+	"many loop names":  "for " + numbered("a%d,", 190) + "z in type,1 do end",
+	"coming and going": "local t={} for i=1,4096 do t[-i]=1 end for i=4097,1e9 do t[-i]=1 t[4096-i]=nil end",
+	"beside an array":  "local t={} for i=1,1e5 do t[i]=1 end for i=1,1e9 do t[-i]=1 t[-i]=nil end",
+	"far lengths":      "local t={} for i=0,29 do t[2^i]=1 end while true do local _=#t end",
+	"far inserts":      "table.insert({},-2^50,1)",
+	"roots":            "while true do local _=1.001^0.3 end",
+	"bad handlers":     "while true do xpcall(error,error) end",
+	"bad sources":      "while true do loadstring('(') end",
+	"tiny numerals":    "local s=('a=4.9406564584124654e-324 '):rep(99) while true do loadstring(s) end",
+	"addresses":        "local t={} while true do tostring(t) end",
+	"bad arguments":    "while true do pcall(string.rep) end",
 	"open upvalues":    "local function f(n) " + numbered("local a%d ", 20) + "local function g() return " + numbered("a%d,", 20) + "1 end if n>0 then f(n-1) end while true do local _=function() return n end end end f(900)",
 }
 
@@ -195,25 +196,41 @@ func TestNoScriptPassesItsBudget(t *testing.T) {
 	}
 }
 
-// gopher-lua makes numbers in blocks of 32, and one that is kept would keep its whole block.
-func TestATableKeepsNoMoreThanItIsChargedFor(t *testing.T) {
-	const items = 50_000
-	for _, store := range []string{"t[i]=x", "t[i]=0 t[i]=x", "t[i]={x}"} {
-		b := newBench(t)
-		var heap []uint64
-		b.onTime = func() {
-			var stats runtime.MemStats
-			runtime.GC()
-			runtime.ReadMemStats(&stats)
-			heap = append(heap, stats.HeapAlloc)
+// The stack of the goroutine counts too.
+func TestAScriptKeepsLittleMoreThanItsMemory(t *testing.T) {
+	for _, source := range []string{
+		"local t={} for i=1,N do t[i]=i+.5 end NOW",
+		"local t={} for i=1,N do t[i]={i+.5} end NOW",
+		"local t={} for i=1,N do t[-i]=i+.5 end NOW",
+		"local t={} for i=1,N do t[i]={a=1,b=1,c=1,d=1,e=1,f=1,g=1,h=1,[0]=1} end NOW",
+		"local t={} for i=1,N do t[i]=function() return i end end NOW",
+		"local t={} for i=1,N do t[i]=('x'):gmatch('(.)') end NOW",
+		"local t={} for i=1,N do t[i]=loadstring(('a.b,a=-a()+1,{1};'):rep(9)) end NOW",
+		"local function f(n) if n==0 then NOW else return f(n-1)" + strings.Repeat("+1", 99) + " end return 1 end f(N)",
+		"local function f(n) if n==0 then NOW else return " + strings.Repeat("{type(", 20) + "f(n-1)" + strings.Repeat(")}", 20) + " end return 1 end f(N)",
+	} {
+		b, kept := newBench(t), uint64(0)
+		for n := 100; ; n += n / 2 {
+			before := inUse()
+			b.onTime = func() { kept = max(inUse(), before) - before }
+			reply, _ := b.eval(strings.NewReplacer("NOW", "redis.call('time')", "N", strconv.Itoa(n)).Replace(source))
+			if reply == stopped {
+				break
+			} else if reply[0] == '-' {
+				t.Fatal(source, reply)
+			}
 		}
-		b.onTime()
-		b.eval(fmt.Sprintf("local t={} for i=1,%d do local x=i+.5 %s %s end redis.call('time') return #t", items, strings.Repeat("x=x+1 ", 31), store))
-		charged := slotBytes + strings.Count(store, "{")*(tableBytes+slotBytes)
-		if kept := int(heap[1]-heap[0]) / items; kept > charged {
-			t.Errorf("%s keeps %d bytes, and is charged for %d", store, kept, charged)
+		if kept == 0 || kept > 3*testBytes/2 {
+			t.Errorf("%s keeps %d MiB", source, kept>>20)
 		}
 	}
+}
+
+func inUse() uint64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return stats.HeapAlloc + stats.StackInuse
 }
 
 func BenchmarkHogs(b *testing.B) {
@@ -230,36 +247,58 @@ func BenchmarkHogs(b *testing.B) {
 func TestWhatAScriptCannotDo(t *testing.T) {
 	b := newBench(t)
 	for source, want := range map[string]string{
-		"return redis.call('get','elsewhere')":               "in another shard than \"elsewhere\"",
-		"return redis.call('publish','elsewhere','x')":       "in another shard than \"elsewhere\"",
-		"return redis.call('del','cascade:restoring:{t}')":   "cascade:restoring:",
-		"return redis.call('get','{t}'..('k'):rep(1024))":    "TOOLARGE a key has",
-		"return redis.call('set','{t}',('v'):rep(2^20+1))":   "TOOLARGE a value has",
-		"return redis.call('eval','return 1',0)":             "Unknown command",
-		"return redis.call('cs.deltag','t')":                 "Unknown command",
-		"redis.set_repl(redis.REPL_NONE)":                    "replicates every write",
-		"return io":                                          "nonexistent global",
-		"return require":                                     "nonexistent global",
-		"return dofile":                                      "nonexistent global",
-		"return debug":                                       "nonexistent global",
-		"return setfenv":                                     "nonexistent global",
-		"return _G['(set)']":                                 "nonexistent global",
-		"return os.execute('true')":                          "non-function",
-		"getmetatable(_G).__index=nil":                       "readonly table",
-		"setmetatable(redis,{})":                             "readonly table",
-		"local a a,string.rep=1,2":                           "readonly table",
-		"local function f() return 1+f() end f()":            "stack overflow",
-		"local function f() assert(pcall(f)) end f()":        stopped,
-		"return " + strings.Repeat("{", 9000):                "Error compiling",
-		"return " + strings.Repeat("1+", 9000) + "1":         "too many syntax levels",
-		"return " + strings.Repeat("'x'..", 9000) + "1":      "Error compiling",
-		"goto x ::x::":                                       "no goto",
-		"return cjson.decode(('['):rep(1e5))":                "too many nested",
-		"return cmsgpack.unpack(('\\145'):rep(1e5))":         "nested too deeply",
-		"return ('a'):rep(1e5):find(('a?'):rep(1e5)..'(b)')": "too complex",
+		"return redis.call('get','elsewhere')":                                    "in another shard than \"elsewhere\"",
+		"return redis.call('publish','elsewhere','x')":                            "in another shard than \"elsewhere\"",
+		"return redis.call('del','cascade:restoring:{t}')":                        "cascade:restoring:",
+		"return redis.call('get','{t}'..('k'):rep(1024))":                         "TOOLARGE a key has",
+		"return redis.call('set','{t}',('v'):rep(2^20+1))":                        "TOOLARGE a value has",
+		"return redis.call('eval','return 1',0)":                                  "Unknown command",
+		"return redis.call('cs.deltag','t')":                                      "Unknown command",
+		"redis.set_repl(redis.REPL_NONE)":                                         "replicates every write",
+		"return io":                                                               "nonexistent global",
+		"return require":                                                          "nonexistent global",
+		"return dofile":                                                           "nonexistent global",
+		"return debug":                                                            "nonexistent global",
+		"return setfenv":                                                          "nonexistent global",
+		"return _G['(set)']":                                                      "nonexistent global",
+		"return os.execute('true')":                                               "attempt to call field 'execute'",
+		"getmetatable(_G).__index=nil":                                            "readonly table",
+		"setmetatable(redis,{})":                                                  "readonly table",
+		"local a a,string.rep=1,2":                                                "readonly table",
+		"local function f() return 1+f() end f()":                                 stopped,
+		"local function f() assert(pcall(f)) end f()":                             stopped,
+		"return " + strings.Repeat("{", 9000):                                     "Error compiling",
+		"return " + strings.Repeat("1^", 9000) + "1":                              "too many syntax levels",
+		"local function f() return 1+f() end pcall(f)":                            stopped,
+		"local t={} setmetatable(t,{__index=t}) pcall(function() return t.x end)": stopped,
+		"return " + strings.Repeat("'x'..", 9000) + "1":                           "Error compiling",
+		"goto x ::x::":                                                            "Error compiling",
+		"return cjson.decode(('['):rep(1e5))":                                     "too many nested",
+		"return cmsgpack.unpack(('\\145'):rep(1e5))":                              "nested too deeply",
+		"return ('a'):rep(1e5):find(('a?'):rep(1e5)..'(b)')":                      "too complex",
 	} {
 		if got, _ := b.eval(source); !strings.Contains(got, want) {
 			t.Errorf("%.80s: got %.300q, want %q", source, got, want)
+		}
+	}
+}
+
+// Each of these gave a wrong result, or ended the process, when the sizes overflowed a compiler's instructions.
+func TestLargeProgramsRun(t *testing.T) {
+	b := newBench(t)
+	for source, want := range map[string]int{
+		"local a=0 for i=1,2 do " + strings.Repeat("a=a*1+1 ", 30_000) + "end return a":    60_000,
+		"local a=0 repeat " + strings.Repeat("a=a*1+1 ", 30_000) + "until a>4e4 return a":  60_000,
+		"return #{" + strings.Repeat("7,", 26_000) + "}":                                   26_000,
+		"return #{" + numbered("%d,", 35_000) + "}":                                        35_000,
+		"return #{" + strings.Repeat("7,", 50) + "unpack(ARGV)}":                           52,
+		"return ({" + strings.Repeat("7,", 50) + "size=#ARGV})[1]":                         7,
+		"return select('#'," + strings.Repeat("7,", 219) + "7)":                            220,
+		"return " + strings.Repeat("1+", 9000) + "1":                                       9001,
+		"local function f(n) if n==0 then return 0 end return 1+f(n-1) end return f(5000)": 5000,
+	} {
+		if got, _ := b.eval(source); got != fmt.Sprintf(":%d\r\n", want) {
+			t.Errorf("%.80s: got %.200q, want %d", source, got, want)
 		}
 	}
 }
@@ -283,6 +322,9 @@ func TestScriptsOfOneMillisecondGetDifferentTimes(t *testing.T) {
 func FuzzScriptsNeverPanic(f *testing.F) {
 	for _, c := range recordedCases(f) {
 		f.Add(c[0])
+	}
+	for author, i := newAuthor(f, 0), 0; i < 50; i++ {
+		f.Add(prelude + author.script())
 	}
 	f.Fuzz(func(t *testing.T, source string) {
 		b := newBench(t)

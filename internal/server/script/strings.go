@@ -1,9 +1,12 @@
 package script
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/cascade-kv/cascade/internal/server/script/lua"
 )
 
 var stringLibrary = natives{
@@ -50,12 +53,12 @@ func toBytes(f frame) int {
 }
 
 func fromBytes(f frame) int {
-	f.allocate(f.GetTop() + stringBytes)
-	text := make([]byte, f.GetTop())
+	f.Allocate(f.Top() + lua.StringBytes)
+	text := make([]byte, f.Top())
 	for i := range text {
 		code := f.integer(i + 1)
 		if text[i] = byte(code); int(text[i]) != code {
-			f.badArgument(i+1, "invalid value")
+			f.BadArgument(i+1, "invalid value")
 		}
 	}
 	return f.result(stringOf(text))
@@ -64,14 +67,14 @@ func fromBytes(f frame) int {
 func repeatText(f frame) int {
 	const tooMany = 1 << 31 // No budget has so many bytes, and the product cannot overflow.
 	text, times := f.text(1), min(max(f.integer(2), 0), tooMany)
-	f.allocate(len(text)*times + stringBytes)
+	f.Allocate(len(text)*times + lua.StringBytes)
 	return f.resultText(strings.Repeat(text, times))
 }
 
 func changeText(change func([]byte)) native {
 	return func(f frame) int {
 		text := f.text(1)
-		f.allocate(len(text) + stringBytes)
+		f.Allocate(len(text) + lua.StringBytes)
 		changed := []byte(text)
 		change(changed)
 		return f.result(stringOf(changed))
@@ -100,18 +103,18 @@ func (f frame) cutConversion(text string) (c conversion, rest string) {
 	const mostFlags, mostDigits = 5, 2
 	cutNumber := func() int {
 		after := strings.TrimLeft(rest, "0123456789")
-		f.scan(len(rest) - len(after))
+		f.Scan(len(rest) - len(after))
 		if len(rest)-len(after) > mostDigits {
-			f.fail("invalid format (width or precision too long)")
+			f.Fail("invalid format (width or precision too long)")
 		}
 		n, _ := strconv.Atoi("0" + rest[:len(rest)-len(after)])
 		rest = after
 		return n
 	}
 	rest = strings.TrimLeft(text, "-+ #0")
-	f.scan(len(text) - len(rest))
+	f.Scan(len(text) - len(rest))
 	if c.flags = text[:len(text)-len(rest)]; len(c.flags) > mostFlags {
-		f.fail("invalid format (repeated flags)")
+		f.Fail("invalid format (repeated flags)")
 	}
 	c.width, c.precision = cutNumber(), -1
 	if strings.HasPrefix(rest, ".") {
@@ -119,7 +122,7 @@ func (f frame) cutConversion(text string) (c conversion, rest string) {
 		c.precision = cutNumber()
 	}
 	if rest == "" {
-		f.fail("invalid option '%%' to 'format'")
+		f.Fail("invalid option '%%' to 'format'")
 	}
 	c.verb = rest[0]
 	return c, rest[1:]
@@ -127,20 +130,20 @@ func (f frame) cutConversion(text string) (c conversion, rest string) {
 
 // format is string.format. Go's fmt differs from C's in too many corners to serve.
 func format(f frame) int {
-	out, rest, given := buffer{frame: f}, f.text(1), f.GetTop()
+	out, rest, given := buffer{frame: f}, f.text(1), f.Top()
 	for n := 2; ; {
 		plain, after, found := strings.Cut(rest, "%")
 		out.add(plain)
 		if !found {
 			return f.result(out.value())
 		}
-		f.work(conversionSteps)
+		f.Work(lua.ConversionSteps)
 		if rest, found = strings.CutPrefix(after, "%"); found {
 			out.add("%")
 			continue
 		}
 		if n > given {
-			f.badArgument(n, "no value")
+			f.BadArgument(n, "no value")
 		}
 		var c conversion
 		c, rest = f.cutConversion(after)
@@ -173,9 +176,9 @@ func (f frame) convert(out *buffer, c conversion, n int) {
 	case 'e', 'E', 'f', 'g', 'G':
 		prefix, body = c.float(f.number(n))
 		zeros = body[0] <= '9'
-		f.work(conversionSteps * steps(len(body)))
+		f.Work(lua.ConversionSteps * lua.Steps(len(body)))
 	default:
-		f.fail("invalid option '%%%c' to 'format'", c.verb)
+		f.Fail("invalid option '%%%c' to 'format'", c.verb)
 	}
 	padding := max(c.width-len(prefix)-len(body), 0)
 	switch {
@@ -206,10 +209,10 @@ func (c conversion) cutSign(text string) (sign, digits string) {
 }
 
 func (c conversion) integer(n float64) (prefix, digits string) {
-	unsigned := toUnsigned(n)
+	unsigned := lua.ToUnsigned(n)
 	switch c.verb {
 	case 'd', 'i':
-		prefix, digits = c.cutSign(strconv.FormatInt(truncate(n), 10))
+		prefix, digits = c.cutSign(strconv.FormatInt(lua.Truncate(n), 10))
 	case 'u':
 		digits = strconv.FormatUint(unsigned, 10)
 	case 'o':
@@ -223,7 +226,8 @@ func (c conversion) integer(n float64) (prefix, digits string) {
 			prefix = c.inCase("0x")
 		}
 	}
-	if c.precision == 0 && digits == "0" {
+	keepsZero := c.verb == 'o' && c.has('#')
+	if c.precision == 0 && digits == "0" && !keepsZero {
 		digits = ""
 	}
 	return prefix, strings.Repeat("0", max(c.precision-len(digits), 0)) + digits
@@ -235,7 +239,30 @@ func (c conversion) float(n float64) (sign, digits string) {
 	if precision < 0 {
 		precision = usualPrecision
 	}
-	return c.cutSign(c.inCase(formatFloat(n, c.verb|lowerCase, precision)))
+	text := lua.FormatFloat(n, c.verb|lowerCase, precision)
+	if c.has('#') && !math.IsNaN(n) && !math.IsInf(n, 0) {
+		text = withPoint(n, c.verb|lowerCase, precision)
+	}
+	return c.cutSign(c.inCase(text))
+}
+
+// withPoint is for the flag #, which keeps the decimal point, and for the verb g the zeros behind it.
+func withPoint(n float64, verb byte, precision int) string {
+	if verb == 'g' {
+		verb, precision = 'e', max(precision, 1)-1
+		_, power, _ := strings.Cut(lua.FormatFloat(n, verb, precision), "e")
+		if exponent, _ := strconv.Atoi(power); exponent >= -4 && exponent <= precision {
+			verb, precision = 'f', precision-exponent
+		}
+	}
+	digits, power, hasPower := strings.Cut(lua.FormatFloat(n, verb, precision), "e")
+	if precision == 0 {
+		digits += "."
+	}
+	if hasPower {
+		digits += "e" + power
+	}
+	return digits
 }
 
 func (c conversion) inCase(text string) string {

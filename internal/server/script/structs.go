@@ -4,7 +4,7 @@ import (
 	"math"
 	"strings"
 
-	lua "github.com/yuin/gopher-lua"
+	"github.com/cascade-kv/cascade/internal/server/script/lua"
 )
 
 // structLibrary packs values as C lays them out on a little-endian processor of 64 bits.
@@ -67,9 +67,9 @@ func (l *layout) cutNumber(otherwise int) (n int) {
 		return otherwise
 	}
 	for ; l.rest != "" && isDigit(l.rest[0]); l.rest = l.rest[1:] {
-		l.work(1)
+		l.Work(1)
 		if n = 10*n + int(l.rest[0]-'0'); n > math.MaxInt32 {
-			l.fail("integral size overflow")
+			l.Fail("integral size overflow")
 		}
 	}
 	return n
@@ -78,7 +78,7 @@ func (l *layout) cutNumber(otherwise int) (n int) {
 // advance goes to the field that follows some bytes, and reports whether there is one.
 func (l *layout) advance(offset int) bool {
 	for l.rest != "" && l.rest[0] != 0 {
-		l.work(4)
+		l.Work(4)
 		l.letter, l.rest, l.padding = l.rest[0], l.rest[1:], 0
 		switch l.letter {
 		case ' ':
@@ -86,7 +86,7 @@ func (l *layout) advance(offset int) bool {
 			l.order = l.letter == '>'
 		case '!':
 			if l.alignment = l.cutNumber(widestAlignment); l.alignment == 0 || l.alignment&(l.alignment-1) != 0 {
-				l.fail("alignment %d is not a power of 2", l.alignment)
+				l.Fail("alignment %d is not a power of 2", l.alignment)
 			}
 		case 'c':
 			l.size = l.cutNumber(1)
@@ -107,10 +107,10 @@ func (l *layout) takeNumberField(offset int) {
 	if l.letter == 'i' || l.letter == 'I' {
 		l.size = l.cutNumber(4)
 	} else if l.size == 0 {
-		l.badArgument(1, "invalid format option '"+string(l.letter)+"'")
+		l.BadArgument(1, "invalid format option '"+string(l.letter)+"'")
 	}
 	if l.size > maxIntegerBytes {
-		l.fail("integral size %d is larger than limit of %d", l.size, maxIntegerBytes)
+		l.Fail("integral size %d is larger than limit of %d", l.size, maxIntegerBytes)
 	}
 	if step := min(l.size, l.alignment); step > 0 {
 		l.padding = (step - offset&(step-1)) & (step - 1)
@@ -135,13 +135,13 @@ func packStruct(f frame) int {
 		case 'c':
 			text := f.text(n)
 			if len(text) < l.size {
-				f.badArgument(n+1, "string too short") // Redis counts one too far.
+				f.BadArgument(n+1, "string too short") // Redis counts one too far.
 			} else if l.size > 0 {
 				text = text[:l.size]
 			}
 			out.add(text)
 		default:
-			out.addInteger(toUnsigned(f.number(n)), l.size, l.order)
+			out.addInteger(lua.ToUnsigned(f.number(n)), l.size, l.order)
 		}
 	}
 	return f.result(out.value())
@@ -150,7 +150,7 @@ func packStruct(f frame) int {
 func unpackStruct(f frame) int {
 	l, data, offset := f.newLayout(), f.text(2), f.integerOr(3, 1)-1
 	if offset < 0 {
-		f.badArgument(3, "offset must be 1 or greater")
+		f.BadArgument(3, "offset must be 1 or greater")
 	}
 	f.SetTop(0)
 	for ; l.advance(offset); offset += l.size {
@@ -159,60 +159,60 @@ func unpackStruct(f frame) int {
 			l.size = l.popSize()
 		}
 		if l.size < 0 || offset+l.size > len(data) {
-			f.badArgument(2, "data string too short")
+			f.BadArgument(2, "data string too short")
 		}
-		if f.GetTop() == maxResults {
-			f.fail("stack overflow (too many results)")
+		if f.Top() == maxResults {
+			f.Fail("stack overflow (too many results)")
 		}
 		if l.letter != 'x' {
 			f.Push(l.unpackField(data[offset:]))
 		}
 	}
 	f.resultCount(offset + 1)
-	return f.GetTop()
+	return f.Top()
 }
 
 // popSize takes the last result as the length of a string.
 func (l *layout) popSize() int {
-	if _, ok := l.toNumber(l.Get(-1)); !ok {
-		l.fail("format 'c0' needs a previous size")
+	if _, ok := l.ToNumber(l.At(l.Top())); !ok {
+		l.Fail("format 'c0' needs a previous size")
 	}
-	defer l.Pop(1)
-	return l.integer(l.GetTop())
+	defer l.SetTop(l.Top() - 1)
+	return l.integer(l.Top())
 }
 
-func (l *layout) unpackField(data string) lua.LValue {
+func (l *layout) unpackField(data string) lua.Value {
 	switch l.letter {
 	case 'c':
-		return lua.LString(data[:l.size])
+		return lua.String(data[:l.size])
 	case 's':
 		text, _, ended := strings.Cut(data, "\x00")
-		l.scan(len(text))
+		l.Scan(len(text))
 		if !ended {
-			l.fail("unfinished string in data")
+			l.Fail("unfinished string in data")
 		}
 		l.size = len(text) + 1
-		return lua.LString(text)
+		return lua.String(text)
 	}
 	n := integerIn(data[:l.size], l.order)
 	switch {
 	case l.letter == 'f':
-		return lua.LNumber(math.Float32frombits(uint32(n)))
+		return lua.Number(math.Float32frombits(uint32(n)))
 	case l.letter == 'd':
-		return lua.LNumber(math.Float64frombits(n))
+		return lua.Number(math.Float64frombits(n))
 	case isLower(l.letter):
-		return lua.LNumber(signed(n, l.size))
+		return lua.Number(signed(n, l.size))
 	}
-	return lua.LNumber(n)
+	return lua.Number(n)
 }
 
 func measureStruct(f frame) int {
 	l, size := f.newLayout(), 0
 	for ; l.advance(size); size += l.padding + l.size {
 		if l.letter == 's' {
-			f.badArgument(1, "option 's' has no fixed size")
+			f.BadArgument(1, "option 's' has no fixed size")
 		} else if l.letter == 'c' && l.size == 0 {
-			f.badArgument(1, "option 'c0' has no fixed size")
+			f.BadArgument(1, "option 'c0' has no fixed size")
 		}
 	}
 	return f.resultCount(size)

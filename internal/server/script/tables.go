@@ -1,21 +1,19 @@
 package script
 
 import (
-	"strings"
-
-	lua "github.com/yuin/gopher-lua"
+	"github.com/cascade-kv/cascade/internal/server/script/lua"
 )
 
 var tableLibrary = natives{
-	"getn":   func(f frame) int { return f.resultCount(f.length(f.table())) },
+	"getn":   func(f frame) int { return f.resultCount(f.Length(f.table())) },
 	"maxn":   largestKey,
 	"insert": insertItem,
 	"remove": removeItem,
 	"concat": joinItems,
 	"sort":   sortItems,
 	"foreach": func(f frame) int {
-		for key, value := range f.fields(f.table()) {
-			if result := f.invoke(f.Get(2), key, value); result != lua.LNil {
+		for key, value := range f.All(f.table()) {
+			if result := f.Invoke(f.At(2), key, value); result != nil {
 				return f.result(result)
 			}
 		}
@@ -23,8 +21,8 @@ var tableLibrary = natives{
 	},
 	"foreachi": func(f frame) int {
 		table := f.table()
-		for i := range f.length(table) {
-			if result := f.invoke(f.Get(2), lua.LNumber(i+1), f.item(table, i+1)); result != lua.LNil {
+		for i := range f.Length(table) {
+			if result := f.Invoke(f.At(2), lua.Number(i+1), table.Item(i+1)); result != nil {
 				return f.result(result)
 			}
 		}
@@ -33,50 +31,41 @@ var tableLibrary = natives{
 }
 
 func largestKey(f frame) int {
-	largest := lua.LNumber(0)
-	for key := range f.fields(f.table()) {
-		if n, is := key.(lua.LNumber); is {
+	largest := lua.Number(0)
+	for key := range f.All(f.table()) {
+		if n, is := key.(lua.Number); is {
 			largest = max(largest, n)
 		}
 	}
 	return f.result(largest)
 }
 
-// movedItemsPerStep is for shifting an array.
-const movedItemsPerStep = 16
-
 func insertItem(f frame) int {
 	table := f.table()
-	end := f.length(table) + 1
+	end := f.Length(table) + 1
 	place := end
-	switch f.GetTop() {
+	switch f.Top() {
 	case 2:
 	case 3:
 		place = f.integer(2)
 	default:
-		f.fail("wrong number of arguments to 'insert'")
+		f.Fail("wrong number of arguments to 'insert'")
 	}
-	if place >= 1 && place < end {
-		f.setItem(table, end, f.item(table, end-1))
-		f.work(steps((end - place) / movedItemsPerStep))
-		array := insidesOf(table).array
-		copy(array[place:end-1], array[place-1:])
-	}
-	f.setItem(table, place, f.Get(-1))
+	f.MoveItems(table, place, place+1, end-place)
+	f.SetItem(table, place, f.At(f.Top()))
 	return 0
 }
 
 func removeItem(f frame) int {
 	table := f.table()
-	end := f.length(table)
+	end := f.Length(table)
 	place := f.integerOr(2, end)
 	if place < 1 || place > end {
 		return 0
 	}
-	f.work(steps((end - place) / movedItemsPerStep))
-	removed, array := f.item(table, place), insidesOf(table).array // No frozen table has an array.
-	copy(array[place-1:], array[place:end])
-	array[end-1] = lua.LNil
+	removed := table.Item(place)
+	f.MoveItems(table, place+1, place, end-place)
+	f.SetItem(table, end, nil)
 	return f.result(removed)
 }
 
@@ -86,11 +75,11 @@ func joinItems(f frame) int {
 		separator = f.text(2)
 	}
 	out := buffer{frame: f}
-	for i, last := f.integerOr(3, 1), f.integerOr(4, f.length(table)); i <= last; i++ {
-		f.work(1)
-		text, ok := f.toText(f.item(table, i))
+	for i, last := f.integerOr(3, 1), f.integerOr(4, f.Length(table)); i <= last; i++ {
+		f.Work(1)
+		text, ok := f.ToText(table.Item(i))
 		if !ok {
-			f.fail("invalid value (%s) at index %d in table for 'concat'", f.item(table, i).Type(), i)
+			f.Fail("invalid value (%s) at index %d in table for 'concat'", lua.TypeOf(table.Item(i)), i)
 		}
 		out.add(string(text))
 		if i < last {
@@ -103,38 +92,33 @@ func joinItems(f frame) int {
 // sorter is Lua's own quicksort, since scripts see the order in which it leaves equal items.
 type sorter struct {
 	frame
-	list  *lua.LTable
-	order lua.LValue
+	list  *lua.Table
+	order lua.Value
 }
 
 func sortItems(f frame) int {
-	s := sorter{f, f.table(), f.Get(2)}
-	if f.has(2) && s.order.Type() != lua.LTFunction {
+	s := sorter{f, f.table(), f.At(2)}
+	if f.has(2) && !lua.Is[*lua.Function](s.order) {
 		f.wrongType(2, "function")
 	}
-	s.sort(1, f.length(s.list))
+	s.sort(1, f.Length(s.list))
 	return 0
 }
 
-func (s sorter) less(a, b lua.LValue) bool {
-	if s.order != lua.LNil {
-		return lua.LVAsBool(s.invoke(s.order, a, b))
+func (s sorter) less(a, b lua.Value) bool {
+	if s.order != nil {
+		return lua.IsTrue(s.Invoke(s.order, a, b))
 	}
-	s.work(1)
-	first, isText := a.(lua.LString)
-	if second, isTextToo := b.(lua.LString); isText && isTextToo {
-		s.scan(min(len(first), len(second)))
-		return strings.Compare(string(first), string(second)) < 0
-	}
-	return s.LessThan(a, b)
+	s.Work(2)
+	return s.Less(a, b)
 }
 
-func (s sorter) at(i int) lua.LValue { return s.item(s.list, i) }
+func (s sorter) at(i int) lua.Value { return s.list.Item(i) }
 
 func (s sorter) swap(i, j int) {
 	first, second := s.at(i), s.at(j)
-	s.setItem(s.list, i, second)
-	s.setItem(s.list, j, first)
+	s.SetItem(s.list, i, second)
+	s.SetItem(s.list, j, first)
 }
 
 func (s sorter) sort(low, high int) {
@@ -172,12 +156,12 @@ func (s sorter) partition(low, middle, high int) int {
 	for i, j := low+1, high-2; ; i, j = i+1, j-1 {
 		for ; s.less(s.at(i), pivot); i++ {
 			if i > high {
-				s.fail("invalid order function for sorting")
+				s.Fail("invalid order function for sorting")
 			}
 		}
 		for ; s.less(pivot, s.at(j)); j-- {
 			if j < low {
-				s.fail("invalid order function for sorting")
+				s.Fail("invalid order function for sorting")
 			}
 		}
 		if j < i {

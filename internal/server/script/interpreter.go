@@ -1,0 +1,65 @@
+package script
+
+import (
+	"fmt"
+	"runtime/debug"
+	"sync/atomic"
+
+	"github.com/cascade-kv/cascade/internal/protocol/command"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
+
+// Interpreter implements command.Interpreter. It runs any number of scripts at once.
+type Interpreter struct {
+	// OnBug, if set, hears of a panic within a script. The script then fails, and has no effect.
+	OnBug func(error)
+
+	scriptBytes int
+	programs    *Cache[*program]
+	lastMoment  atomic.Int64 // In microseconds.
+}
+
+// New returns an interpreter in which one script may allocate scriptBytes, and compiled ones take cacheBytes.
+func New(scriptBytes, cacheBytes int) *Interpreter {
+	return &Interpreter{scriptBytes: scriptBytes, programs: NewCache[*program](cacheBytes)}
+}
+
+// Run implements command.Interpreter.
+func (in *Interpreter) Run(request *command.Script) {
+	defer func() {
+		if problem := recover(); problem != nil {
+			request.Stop()
+			if in.OnBug != nil {
+				in.OnBug(fmt.Errorf("%v\n%.2000s", problem, debug.Stack()))
+			}
+		}
+	}()
+	p, cached := in.programs.Get(request.Source)
+	if !cached {
+		if p = compile(request.Source, request); p == nil {
+			return
+		}
+		in.programs.Put(request.Source, p, p.bytes())
+	}
+	if p.problem != "" {
+		request.Reply.Failure(p.problem)
+		return
+	}
+	request.ReadOnly = request.ReadOnly || p.readOnly
+	in.run(request, p.main)
+}
+
+// moment turns a time in milliseconds into one in microseconds that no other script has had.
+// Limiters use the microseconds of TIME as the names of members, and would count two requests as one.
+func (in *Interpreter) moment(now shard.WallTime) int64 {
+	const mostAhead = 1_000_000 // Beyond this, the clock has been set back.
+	for micros := int64(now) * 1000; ; {
+		last, next := in.lastMoment.Load(), micros
+		if last >= micros && last < micros+mostAhead {
+			next = last + 1
+		}
+		if in.lastMoment.CompareAndSwap(last, next) {
+			return next
+		}
+	}
+}
