@@ -83,10 +83,12 @@ func wantRows(t *testing.T, c *devcluster.Cluster, rows []row, sameVersions bool
 			existing++
 		}
 		for _, n := range c.Nodes {
-			get, there := client.Get, []cascade.ReadOption{cascade.Local(n.ID), cascade.MaxAge(0)}
+			session := client.In(want.Database)
+			get, there := session.Get, []cascade.ReadOption{cascade.Local(n.ID), cascade.MaxAge(0)}
 			if want.Type != cascade.TypeString {
-				get = client.Type
-				wantMembers(t, client, want, there)
+				get = session.Type
+				wantMembers(t, session, want, there)
+				wantDeadlines(t, session, want, there)
 			}
 			got, err := get(t.Context(), string(want.Key), there...)
 			must(t, err)
@@ -103,10 +105,10 @@ func wantRows(t *testing.T, c *devcluster.Cluster, rows []row, sameVersions bool
 }
 
 // exportedKey matches the start of a line of an export. A collection may take several lines.
-var exportedKey = regexp.MustCompile(`(?m)^\{"key\w*":"[^"]*"`)
+var exportedKey = regexp.MustCompile(`(?m)^\{("database":\d+,)?"key\w*":"[^"]*"`)
 
 // wantMembers reads a collection by its names, and a sorted set by its scores too, which are stored apart.
-func wantMembers(t *testing.T, client *cascade.Client, want row, there []cascade.ReadOption) {
+func wantMembers(t *testing.T, client *cascade.Session, want row, there []cascade.ReadOption) {
 	var got []cascade.Member
 	for member, err := range client.Members(t.Context(), string(want.Key), there...) {
 		must(t, err)
@@ -125,6 +127,21 @@ func wantMembers(t *testing.T, client *cascade.Client, want row, there []cascade
 	must(t, err)
 	if !slices.EqualFunc(ranked.Value, want.Members, func(a cascade.Scored, b cascade.Member) bool { return a.Member == b.Name && a.Score == b.Score }) {
 		t.Errorf("%q is in the order %v, want %v", want.Key, ranked.Value, want.Members)
+	}
+}
+
+func wantDeadlines(t *testing.T, session *cascade.Session, want row, there []cascade.ReadOption) {
+	if want.Deadlines == nil {
+		return
+	}
+	query := []string{"HPEXPIRETIME", string(want.Key), "FIELDS", fmt.Sprint(len(want.Members))}
+	for _, m := range want.Members {
+		query = append(query, m.Name)
+	}
+	got, err := session.Query(t.Context(), query, there...)
+	must(t, err)
+	if !slices.Equal(got.Value.Strings(), want.Deadlines) {
+		t.Errorf("the fields of %q end at %v, want %v", want.Key, got.Value.Strings(), want.Deadlines)
 	}
 }
 

@@ -17,11 +17,14 @@ const counterKey = "counter"
 
 // row is what a key must hold. A fixture carries its own, so that the workload may change.
 type row struct {
+	Database   cascade.Database `json:",omitempty"`
 	Key, Value []byte
 	Type       cascade.Type     `json:",omitempty"`
 	Members    []cascade.Member `json:",omitempty"` // By name, which in a sorted set is also by score. A list is in order.
 	Version    cascade.Position // Zero if it was deleted.
 	ExpiresAt  time.Time
+	// Deadlines has HPEXPIRETIME's answer for each of the Members, in a hash whose fields have had lifetimes.
+	Deadlines []string `json:",omitempty"`
 }
 
 // answered is a write under a request id, and the reply that any repeat of it must get.
@@ -108,11 +111,11 @@ func (s *scribe) dropFirst(key string, round int) {
 func (s *scribe) writeEveryKind(round int) {
 	s.writeStrings(round)
 	s.writeCollections(round)
-	if *release == "" { // No release has them yet.
-		s.writeLists(round)
-		s.writeStream(round)
-	}
+	s.writeLists(round)
+	s.writeStream(round)
 	s.writeLifetimes(round)
+	s.writeFieldLifetimes(round)
+	s.writeDatabases(round)
 	tag, err := s.client.Tag(s.t.Context(), homeRegion, homedUser)
 	must(s.t, err)
 	s.put(fmt.Sprintf("{%s}:%d", tag, round), []byte("at home"), time.Time{})
@@ -224,4 +227,48 @@ func (s *scribe) writeLifetimes(round int) {
 	s.expire("large1", oneDay) // In the second round, its value is only in the state and in the archive's base.
 	s.expire(fmt.Sprint(cascade.TypeHash, smallCount), oneDay)
 	s.expire(fmt.Sprint(cascade.TypeSortedSet, largeCount), oneDay)
+}
+
+// writeFieldLifetimes gives one field of each round a lifetime. In the hash "lasting" it takes that away again,
+// which leaves a deadline in the stored head that is neither the key's nor any field's.
+func (s *scribe) writeFieldLifetimes(round int) {
+	const never = "-1"
+	field := fmt.Sprintf("member-%d-001", round)
+	deadline := strconv.FormatInt(time.Date(2100, 1, 1, 0, 0, round, 0, time.UTC).UnixMilli(), 10)
+	for key, count := range map[string]int{"timed few": smallCount, "timed many": largeCount, "lasting": smallCount} {
+		s.add(key, cascade.TypeHash, round, count)
+		r := s.rows[key]
+		r.Deadlines = append(r.Deadlines, slices.Repeat([]string{never}, count)...)
+		w, err := s.client.Batch(s.t.Context(), cascade.CommandOp([]string{"HPEXPIREAT", key, deadline, "FIELDS", "1", field}))
+		must(s.t, err)
+		if key == "lasting" {
+			w, err = s.client.Batch(s.t.Context(), cascade.CommandOp([]string{"HPERSIST", key, "FIELDS", "1", field}))
+			must(s.t, err)
+		} else {
+			r.Deadlines[len(r.Deadlines)-count+1] = deadline
+		}
+		r.Version = w.Position
+		s.rows[key] = r
+	}
+	s.expire("timed many", time.Date(2200, 1, 1, 0, 0, round, 0, time.UTC))
+}
+
+// writeDatabases gives numbered databases keys with the names of database 0's, and flushes one of them.
+func (s *scribe) writeDatabases(round int) {
+	const flushed = 2
+	note := func(r row) { s.rows[fmt.Sprintf("database %d: %s", r.Database, r.Key)] = r }
+	_, err := s.client.In(flushed).FlushDatabase(s.t.Context())
+	must(s.t, err)
+	note(row{Database: flushed, Key: fmt.Append(nil, "empty", round-1)})
+	for _, database := range []cascade.Database{1, flushed} {
+		key, value := fmt.Sprint("empty", round), fmt.Append(nil, "in database ", database)
+		w, err := s.client.In(database).Put(s.t.Context(), key, value)
+		must(s.t, err)
+		note(row{Database: database, Key: []byte(key), Value: value, Version: w.Position})
+	}
+	key := fmt.Sprint("hash of round ", round)
+	w, err := s.client.In(1).Batch(s.t.Context(), cascade.CommandOp([]string{"HSET", key, "field", "value"}))
+	must(s.t, err)
+	members := []cascade.Member{{Name: "field", Value: []byte("value")}}
+	note(row{Database: 1, Key: []byte(key), Type: cascade.TypeHash, Members: members, Version: w.Position})
 }
