@@ -181,7 +181,7 @@ func TestNodesThatShareProcessorsAreJudgedTogether(t *testing.T) {
 
 func TestNoHostIsMarkedBelowLevel5(t *testing.T) {
 	g := newGauged(t)
-	g.layout.Levels = shard.OldestLevels
+	g.layout.Level = shard.Level4
 	if g.pass(time.Minute, only("h0", starvedUse, usualUse)); len(g.layout.ContendedHosts) > 0 {
 		t.Errorf("the marks are %v", g.layout.ContendedHosts)
 	}

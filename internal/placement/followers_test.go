@@ -103,6 +103,6 @@ func TestBadNumbersOfFollowersAreRefused(t *testing.T) {
 	refuse(RegionFollowers{"mars": 1}, `no region "mars"`)
 	refuse(RegionFollowers{"r0": -1}, "not -1")
 	refuse(RegionFollowers{"r0": MaxRegionFollowers + 1}, "not 1001")
-	m.layout.Levels = shard.OldestLevels
+	m.layout.Level = shard.Level4
 	refuse(RegionFollowers{"r0": 1}, "level 5")
 }

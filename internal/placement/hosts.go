@@ -33,7 +33,7 @@ func (l *Layout) SettleHosts(registered []Node, machines Machines) []Node {
 }
 
 // OnOneMachine returns the nodes of the groups whose copies are all on one machine, and which the layout takes for several hosts.
-// Only a planner below shard.OldestLevel left them so. SettleHosts would join them, which stops their writes.
+// Only a planner below shard.Level4 left them so. SettleHosts would join them, which stops their writes.
 func (l *Layout) OnOneMachine(of map[shard.NodeID]shard.MachineID) (nodes []shard.NodeID) {
 	for _, g := range l.Groups {
 		filled := l.veterans(g)

@@ -16,7 +16,7 @@ func TestASilentNodeIsNoWitnessUntilItAnswers(t *testing.T) {
 		t.Error("it was excused within its minute")
 	}
 	m.silence++
-	m.layout.Level = shard.OldestLevel
+	m.layout.Level = shard.Level4
 	if !isWitness() {
 		t.Error("it was excused at a level at which an older planner would drop that")
 	}
@@ -41,7 +41,7 @@ func TestNobodyIsExcusedWhileAShardTakesNoWrites(t *testing.T) {
 }
 
 func TestRestoresCannotBeRuledOutDuringAnUpgrade(t *testing.T) {
-	l := Layout{Orders: Orders{Levels: shard.OldestLevels}}
+	l := Layout{Orders: Orders{Levels: shard.Levels{Level: shard.Level4}}}
 	if err := l.SetRestores(NoRestores); err == nil || l.TrustsDisks() {
 		t.Errorf("got %v, and the policy %+v", err, l.Policy)
 	}

@@ -74,7 +74,7 @@ func TestRecruitsBeginInTheZoneWithoutAMemberAndThenTryTheOthers(t *testing.T) {
 
 func TestALayoutHasNoZonesBelowLevel5(t *testing.T) {
 	m := newModel(t, Spec{Shards: 1}, zoned(3, 3, 1, 0))
-	m.layout.Levels = shard.OldestLevels
+	m.layout.Level = shard.Level4
 	if _, changed := Admit(*m.layout, zoned(3, 3, 1, 3)...); changed {
 		t.Error("a zone was admitted")
 	}

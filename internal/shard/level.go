@@ -10,12 +10,14 @@ const (
 	Level2                  // Builds between that release and the next.
 	Level3                  // Release c8817e44.
 	Level4                  // Release 6e8a7280. Stricter rules for hosts, proofs and gateways.
-	Level5                  // This release.
+	Level5                  // Release f1b2a065. Lists, streams, numbered databases and fields' lifetimes.
+	Level6                  // This release.
 
 	// NewestLevel is the highest that this program supports.
 	NewestLevel Level = iota
-	// OldestLevel is the lowest at which this program serves. No rule has a form for those before it.
-	OldestLevel = Level4
+	// OldestLevel is the lowest at which this program serves, and the least that a caller must support.
+	// No rule has a form for those before it.
+	OldestLevel = Level5
 )
 
 // Levels is how far a cluster has come, as far as someone knows. Neither number ever falls.

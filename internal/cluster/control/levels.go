@@ -240,7 +240,7 @@ func (c *Client) Holdouts(ctx context.Context, l *placement.Layout) ([]wire.Hold
 	if l.Basis != 0 {
 		found = append(found, wire.Holdout{Why: wire.HeldByRebuild})
 	}
-	if l.Needs < shard.OldestLevel {
+	if l.Needs < shard.Level4 {
 		for _, node := range l.OnOneMachine(machinesOf(known)) {
 			found = append(found, wire.Holdout{Node: node, Why: wire.OneMachine})
 		}

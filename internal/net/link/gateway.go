@@ -91,7 +91,7 @@ func (g Gateway) admit(h *Hello) error {
 	case h.Cluster != "" && h.Cluster != g.Cluster:
 		return refusal("this gateway belongs to cluster %q, not %q", g.Cluster, h.Cluster)
 	}
-	return nil
+	return checkCaller(h.Level)
 }
 
 // Farewell returns the last frame for a client whose input could not be read.

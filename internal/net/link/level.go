@@ -14,3 +14,12 @@ func (m *Mesh) checkLevel(other shard.NodeID, supports shard.Level) error {
 	}
 	return nil
 }
+
+// checkCaller refuses a client that would misread what the cluster stores. It would take a list for a string,
+// or a field's deadline for a part of its value, and report no error.
+func checkCaller(supports shard.Level) error {
+	if supports < shard.OldestLevel {
+		return refusal("the caller supports feature level %d, and this release serves none below %d; upgrade the caller", supports.Number(), shard.OldestLevel)
+	}
+	return nil
+}

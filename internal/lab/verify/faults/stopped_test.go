@@ -12,14 +12,15 @@ import (
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 )
 
-const levelThreeRelease = "c8817e4433e34fdd1c48e80dbce97514867ae220"
+const levelFourRelease = "6e8a728061817e2eef110f0b0fcadfe2c8ce37da"
 
 // earlierReleases cannot run beside this one, which must still open all that they stored.
 var earlierReleases = []string{
 	"99a384406d2297704ef4134bd152e848db2c9c79",
 	"76475298dd11db0cdaadbe56f05c1201177a9304",
 	"3b923998b1f89c905954ae17d84cc3bfcfb95459",
-	levelThreeRelease,
+	"c8817e4433e34fdd1c48e80dbce97514867ae220",
+	levelFourRelease,
 }
 
 func killAll(c *devcluster.Cluster) {
@@ -48,15 +49,13 @@ func TestAStoppedClusterOfAnEarlierReleaseStartsWhole(t *testing.T) {
 			restartWith(t, current, c.Processes()...)
 			devclustertest.WaitReady(t, c)
 			wantRows(t, c, "after", rows)
-			awaitOutput(t, current, c, "Feature level 5\n", "status", addrFlag(c))
+			awaitOutput(t, current, c, risen, "status", addrFlag(c))
 
-			want := "upgrade the caller"
-			if commit == levelThreeRelease { // It speaks the same wire version.
-				want = "OK"
-			}
-			out, err := exec.CommandContext(t.Context(), old, "put", "key", "value", addrFlag(c)).CombinedOutput()
-			if (err == nil) != (want == "OK") || err != nil && !strings.Contains(string(out), want) {
-				t.Errorf("the release's client ended with %v, want %s: %s", err, want, out)
+			for _, args := range [][]string{{"put", "key", "value"}, {"export"}} {
+				out, err := exec.CommandContext(t.Context(), old, append(args, addrFlag(c))...).CombinedOutput()
+				if err == nil || !strings.Contains(string(out), "upgrade the caller") {
+					t.Errorf("the release's %s ended with %v: %.300s", args[0], err, out)
+				}
 			}
 		})
 	}
@@ -64,7 +63,7 @@ func TestAStoppedClusterOfAnEarlierReleaseStartsWhole(t *testing.T) {
 
 // A node that is gone for good has last run the earlier release, so for all that the planner knows it still does.
 func TestAClusterThatCannotBeRaisedSaysWhyAndKeepsTheWayBack(t *testing.T) {
-	old, current := buildRelease(t, levelThreeRelease).binary(), devclustertest.Binary(t)
+	old, current := buildRelease(t, levelFourRelease).binary(), devclustertest.Binary(t)
 	c := devclustertest.Start(t, devcluster.Options{Binary: old, Nodes: 5, Shards: 4})
 	rows, living, gone := importRows(t, c), append(processes(c.Nodes[:4]), c.Controls...), c.Nodes[4]
 	killAll(c)
@@ -80,6 +79,6 @@ func TestAClusterThatCannotBeRaisedSaysWhyAndKeepsTheWayBack(t *testing.T) {
 	killAll(c)
 	restartWith(t, current, living...)
 	awaitOutput(t, current, c, "", "remove", string(gone.ID), "--control="+c.ControlAddrs[0])
-	awaitOutput(t, current, c, "Feature level 5\n", "status", addrFlag(c))
+	awaitOutput(t, current, c, risen, "status", addrFlag(c))
 	wantRows(t, c, "after", rows)
 }

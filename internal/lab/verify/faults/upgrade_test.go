@@ -25,12 +25,14 @@ import (
 )
 
 // lastRelease is the one that this commit must be able to replace, process by process.
-const lastRelease = "6e8a728061817e2eef110f0b0fcadfe2c8ce37da"
+const lastRelease = "f1b2a0651057ecb3aa5c6c56ec3ca506a9c601d8"
 
-// What "cascade status" says of a cluster that is still at its level, and what it says once the cluster has left it behind.
+// What "cascade status" says of a cluster that is still at its level, what the release says once the cluster
+// has left it behind, and what "cascade status" says then.
 const (
-	heldBack = "Feature level 4, held back from 5:\n  "
-	tooOld   = "this program is too old for the cluster, which needs feature level 5"
+	heldBack = "Feature level 5, held back from 6:\n  "
+	tooOld   = "this program is too old for the cluster, which needs feature level 6"
+	risen    = "Feature level 6\n"
 )
 
 // applications names the programs in testdata that run on a release's client.
@@ -231,7 +233,7 @@ func upgradeUnderLoad(t *testing.T, release release, shape devcluster.Options, u
 		}
 		wantLevel(shard.OldestLevel)
 		upgrade(n)
-		n.awaitStatus("Feature level 5\n")
+		n.awaitStatus(risen)
 		wantLevel(shard.NewestLevel)
 	}}
 	err := workload.Record(t.Context(), options, healLimit, func(r *workload.Recorder) error {

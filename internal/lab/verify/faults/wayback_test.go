@@ -5,12 +5,10 @@ package faults
 import (
 	"errors"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
-	goclient "github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
 )
@@ -72,50 +70,4 @@ func TestAReleaseStillRecoversAfterThisCommitHasRebuiltTheStore(t *testing.T) {
 	awaitOutput(t, release.binary(), c, "Healthy", "status", addrFlag(c))
 	awaitOutput(t, release.binary(), c, "", "recover", store)
 	awaitOutput(t, release.binary(), c, "", "rebalance", "pause", store)
-}
-
-// While the level is held, the release reads every entry. After the rise its feed ends loudly at one that it cannot.
-func TestAReleaseWatchesNewLifetimesOnlyUntilTheLevelRises(t *testing.T) {
-	old, current := buildRelease(t, lastRelease).binary(), devclustertest.Binary(t)
-	c := devclustertest.Start(t, devcluster.Options{Binary: old, Nodes: 3, Shards: 1})
-	store := "--control=" + c.ControlAddrs[0]
-	awaitOutput(t, current, c, "", "level", "hold", store)
-	for _, p := range c.Processes() {
-		restartWith(t, current, p)
-		devclustertest.WaitReady(t, c)
-	}
-	client, err := goclient.Dial(t.Context(), c.Addr(), goclient.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer client.Close()
-	putAndExpire := func(key string) {
-		_, putErr := client.Put(t.Context(), key, make([]byte, 5000))
-		_, err := client.Expire(t.Context(), key, goclient.TTL(time.Hour))
-		if err := errors.Join(putErr, err); err != nil {
-			t.Fatal(err)
-		}
-	}
-	watch := func(binary string) *devcluster.Process {
-		p := &devcluster.Process{Name: "watch", Log: filepath.Join(t.TempDir(), "log"), Argv: []string{binary, "watch", "u", "--after=0", addrFlag(c)}}
-		if err := p.Restart(); err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(p.Kill)
-		return p
-	}
-	putAndExpire("{u}held")
-	if _, err := client.Put(t.Context(), "{u}seen", nil); err != nil {
-		t.Fatal(err)
-	}
-	watcher := watch(old)
-	awaitLog(t, watcher, "{u}seen")
-
-	awaitOutput(t, current, c, "", "level", "release", store)
-	for _, n := range c.Nodes {
-		awaitLog(t, n.Process, `msg="the cluster's feature level" level=5`)
-	}
-	putAndExpire("{u}risen")
-	awaitLog(t, watcher, "this program is too old to read")
-	awaitLog(t, watch(current), "\texpire\t{u}risen\t")
 }
