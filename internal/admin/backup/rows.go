@@ -104,14 +104,19 @@ func OpsFor(c *command.Change) (ops []shard.Op, ok bool) {
 		return nil, false
 	}
 	// The new deadline comes first, so that the old one cannot end the key between two batches.
-	lifetime := shard.Op{Kind: shard.OpExpire, Key: c.Key}
-	if c.ExpiresAt != 0 {
-		lifetime.Expiry, lifetime.Number = shard.ExpiryAt, int64(c.ExpiresAt)
-	}
-	ops = append(ops, shard.Op{Kind: shard.OpCheck, Key: c.Key, If: shard.IfExists, Optional: true}, lifetime)
+	ops = append(ops, shard.Op{Kind: shard.OpCheck, Key: c.Key, If: shard.IfExists, Optional: true}, expiryOp(c.Key, c.ExpiresAt))
 	for names := range slices.Chunk(c.Removed, maxPieceMembers) {
 		ops = append(ops, command.RemoveOp(c.Key, c.Type, names))
 	}
 	_ = it.split(slices.Values(c.Members), store)
 	return ops, true
+}
+
+// expiryOp gives a key a deadline, or none if that is zero.
+func expiryOp(key []byte, at shard.WallTime) shard.Op {
+	op := shard.Op{Kind: shard.OpExpire, Key: key}
+	if at != 0 {
+		op.Expiry, op.Number = shard.ExpiryAt, int64(at)
+	}
+	return op
 }

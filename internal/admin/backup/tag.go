@@ -21,7 +21,7 @@ type TagPlan struct {
 
 	cluster  *Cluster
 	tag      []byte
-	wanted   tagRows
+	changes  []keyChange
 	versions map[string]shard.Position // Of the keys that exist.
 	listedAt shard.Position
 }
@@ -67,9 +67,7 @@ func sameContents(present, wanted item) bool {
 	inOrder := slices.Clone(wanted.members) // A small collection is put back in its own order.
 	slices.SortFunc(inOrder, byName)
 	slices.SortFunc(present.members, byName)
-	return bytes.Equal(present.Value, wanted.Value) && slices.EqualFunc(present.members, inOrder, func(a, b command.Member) bool {
-		return byName(a, b) == 0 && bytes.Equal(a.Value, b.Value) && a.Score == b.Score && a.ExpiresAt == b.ExpiresAt
-	})
+	return bytes.Equal(present.Value, wanted.Value) && slices.EqualFunc(present.members, inOrder, sameMember)
 }
 
 // PlanTag checks the files that hold a tag, and compares its keys there with the cluster's. It changes nothing.
@@ -94,15 +92,15 @@ func (c *Cluster) plan(ctx context.Context, from Origin, tag []byte, ifEmpty str
 		return nil, err
 	}
 	defer s.close()
-	p := &TagPlan{cluster: c, tag: tag, wanted: newTagRows(tag)}
-	part, present := shard.OfTag(p.tag, len(s.manifest.Shards)), newTagRows(p.tag)
+	p := &TagPlan{cluster: c, tag: tag}
+	part, wanted, present := shard.OfTag(p.tag, len(s.manifest.Shards)), newTagRows(tag), newTagRows(tag)
 	if err := s.check(ctx, []shard.ID{part}, c.progress); err != nil {
 		return nil, err
 	}
-	if err := s.read(ctx, part, 1, func(it item, _ Line) error { return cmp.Or(ctx.Err(), p.wanted.add(it)) }); err != nil {
+	if err := s.read(ctx, part, 1, func(it item, _ Line) error { return cmp.Or(ctx.Err(), wanted.add(it)) }); err != nil {
 		return nil, err
 	}
-	if len(p.wanted.items) == 0 { // A slip in the tag or the time must not delete a user.
+	if len(wanted.items) == 0 { // A slip in the tag or the time must not delete a user.
 		return nil, errors.New(ifEmpty)
 	}
 	id := shard.OfTag(p.tag, c.shards)
@@ -115,68 +113,64 @@ func (c *Cluster) plan(ctx context.Context, from Origin, tag []byte, ifEmpty str
 		return nil, err
 	}
 	p.listedAt = read.at.Position
-	p.compare(present.items, now)
+	p.compare(wanted.items, present.items, now)
 	return p, nil
 }
 
-func (p *TagPlan) compare(present map[string]item, now shard.WallTime) {
-	maps.DeleteFunc(present, func(_ string, it item) bool { return it.Due(now) })
-	p.versions = map[string]shard.Position{}
+// dropExpired removes the keys and the fields whose time has come.
+func dropExpired(items map[string]item, now shard.WallTime) {
+	for key, it := range items {
+		it.members = slices.DeleteFunc(it.members, func(m command.Member) bool { return endOf(m) <= now })
+		items[key] = it
+		if it.Due(now) || it.Type.IsCollection() && len(it.members) == 0 {
+			delete(items, key)
+		}
+	}
+}
+
+func (p *TagPlan) compare(wanted, present map[string]item, now shard.WallTime) {
+	p.versions = make(map[string]shard.Position, len(present))
 	for key, it := range present {
 		p.versions[key] = it.Version
 	}
-	maps.DeleteFunc(p.wanted.items, func(_ string, it item) bool { return it.Due(now) })
-	for _, key := range slices.Sorted(maps.Keys(p.wanted.items)) {
-		switch old, exists := present[key]; {
+	dropExpired(wanted, now)
+	dropExpired(present, now)
+	for _, key := range slices.Sorted(maps.Keys(wanted)) {
+		old, exists := present[key]
+		delete(present, key)
+		switch {
 		case !exists:
 			p.Added = append(p.Added, key)
-		case !sameContents(old, p.wanted.items[key]):
+		case !sameContents(old, wanted[key]):
 			p.Replaced = append(p.Replaced, key)
 		default:
 			p.Unchanged++
+			continue
 		}
-		delete(present, key)
+		p.changes = append(p.changes, changeTo(wanted[key], old))
 	}
 	p.Deleted = slices.Sorted(maps.Keys(present))
+	for _, key := range p.Deleted {
+		p.changes = append(p.changes, deletionOf(key))
+	}
 }
 
 // Apply changes the plan's keys and no others: in one write if they fit, and otherwise in several.
-// It stops at a write with a key that has changed since the plan was made.
+// It stops at a write with a key that some program has written since the plan was made.
 func (p *TagPlan) Apply(ctx context.Context) error {
-	w := tagWriter{cluster: p.cluster, tag: p.tag, searched: p.listedAt, written: map[string]bool{}}
-	err := w.writeAll(ctx, p.steps())
-	if conflicts(err) {
-		err = errors.New("a listed key has been written since the list was made, and that write is kept")
-	}
-	if err != nil && !w.touched {
+	w := newTagWriter(p.cluster, p.tag, p.listedAt, maps.Clone(p.versions))
+	err := w.writeAll(ctx, p.changes)
+	switch {
+	case err == nil:
+	case !w.touched:
 		return fmt.Errorf("%w\nNothing was changed. Run the command again for a new list", err)
-	}
-	if err != nil {
-		return fmt.Errorf("%w\nThe tag may be only partly restored. Run the command again", err)
+	case w.unfinished != "":
+		return fmt.Errorf("%w\nThe tag is only partly restored, and so may the key %.100q be. Run the command again", err, shard.NameOf([]byte(w.unfinished)))
+	default:
+		return fmt.Errorf("%w\nThe tag may be only partly restored, with each key either as it was or as it was saved. Run the command again", err)
 	}
 	if w.writes > 1 {
 		fmt.Fprintf(p.cluster.progress, "the changes took %d writes, so readers may have seen a part of them\n", w.writes)
 	}
 	return nil
-}
-
-// tagStep is the ops for a key, or for a piece of a collection.
-type tagStep struct {
-	ops       []shard.Op
-	continues bool
-	version   shard.Position // The key's when it was listed.
-	members   int
-	cost      int // As item.cost has it.
-}
-
-func (p *TagPlan) steps() (steps []tagStep) {
-	for _, key := range slices.Concat(p.Added, p.Replaced) {
-		for _, piece := range p.wanted.items[key].pieces() {
-			steps = append(steps, tagStep{piece.appendOps(nil), piece.continues, p.versions[key], len(piece.members), piece.cost()})
-		}
-	}
-	for _, key := range p.Deleted {
-		steps = append(steps, tagStep{ops: []shard.Op{{Kind: shard.OpDelete, Key: []byte(key)}}, version: p.versions[key], cost: len(key)})
-	}
-	return steps
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -67,17 +68,19 @@ func TestPuttingATagBackDeletesMoreThanOneWriteCanLookUp(t *testing.T) {
 
 func TestALaterPieceDoesNotMakeADeletedKeyAnew(t *testing.T) {
 	c := oneShard(t)
-	w, key := tagWriter{cluster: c, tag: []byte("u"), written: map[string]bool{}}, []byte("{u}crowd")
+	w, key := newTagWriter(c, []byte("u"), 0, map[string]shard.Position{}), []byte("{u}crowd")
 	add := func(member string, continues bool) error {
 		piece := item{Row: shard.Row{Key: key, Type: shard.TypeSet}, members: []command.Member{{Name: []byte(member)}}, continues: continues}
-		return w.write(t.Context(), []tagStep{{ops: piece.appendOps(nil), continues: continues}})
+		return w.write(t.Context(), func() tagSteps { return tagSteps{storing(piece)} })
 	}
 	must(t, add("first", false))
+	w.unfinished = string(key)
 	must(t, add("second", true))
 	must(t, c.write(t.Context(), shard.Op{Kind: shard.OpDelete, Key: key}))
-	if err := add("third", true); !conflicts(err) {
+	if err := add("third", true); !errors.Is(err, errWrittenSince) {
 		t.Errorf("got %v, want a conflict", err)
 	}
+	exported(t, c).mustEqual(t, table{})
 }
 
 func TestATagOfManySmallMembersIsPutBackInOneWrite(t *testing.T) {
@@ -142,9 +145,10 @@ func TestPuttingATagBackUndoesNoDeleteThatFollowedItsList(t *testing.T) {
 
 func TestADeleteAfterTheSearchOfATagsLogFailsTheWrite(t *testing.T) {
 	c, key := oneShard(t), []byte("{u}gone")
-	w := tagWriter{cluster: c, tag: []byte("u"), written: map[string]bool{}}
-	ops, _ := w.guarded([]tagStep{{ops: []shard.Op{{Kind: shard.OpPut, Key: key}}}})
-	must(t, w.guardAbsent(t.Context(), ops))
+	w := newTagWriter(c, []byte("u"), 0, map[string]shard.Position{})
+	must(t, w.searchLog(t.Context()))
+	ops, err := w.guarded(tagSteps{{ops: []shard.Op{{Kind: shard.OpPut, Key: key}}}})
+	must(t, err)
 	put(t, c, string(key))
 	must(t, c.write(t.Context(), shard.Op{Kind: shard.OpDelete, Key: key}))
 	if err := c.write(t.Context(), ops...); !conflicts(err) || len(ops) != 1 {
