@@ -62,12 +62,14 @@ func (s *Session) streamChanges(ctx context.Context, cursor *Cursor, yield func(
 	if err := checkCursor(logs, cursor); err != nil {
 		return err
 	}
-	if err := logs.CheckAccess(ctx); err != nil {
-		return err
-	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	pages, ended, from := make(chan shardPage), make(chan error, 1), cursor.at.Clone()
+	pages, ended, from := make(chan shardPage), make(chan error, 2), cursor.at.Clone()
+	go func() { // The shards do not wait for this, so that a call with a short deadline gets somewhere too.
+		if err := logs.CheckAccess(ctx); err != nil {
+			ended <- err
+		}
+	}()
 	go func() {
 		ended <- logs.EachShard(ctx, func(ctx context.Context, id ShardID) error {
 			return logs.Follow(ctx, id, from.Shards[id].Point, func(entries []shard.Entry) error {

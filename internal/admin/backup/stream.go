@@ -37,6 +37,7 @@ type stream struct {
 
 	mu      sync.Mutex // Keeps Out and cursor in step.
 	cursor  *feed.Cursor
+	saved   *feed.Cursor // As Save last had it.
 	unsaved bool
 	lacking int   // Shards whose rows have not all been given.
 	failure error // Of Out, which may then have got half a line.
@@ -90,6 +91,7 @@ func (s *stream) begin(ctx context.Context) (err error) {
 	if err := s.Save(s.cursor); err != nil {
 		return err
 	}
+	s.saved = s.cursor.Clone()
 	for _, place := range s.cursor.Shards {
 		if place.Rows != feed.RowsDone {
 			s.lacking++
@@ -135,10 +137,8 @@ func (s *stream) giveRows(ctx context.Context, id shard.ID, rows *Rows) error {
 		}
 	}
 	begun := feed.Place{Point: rows.Point, Rows: feed.RowsBegun}
-	if rows.Lines > 0 {
-		if err := cmp.Or(s.give(id, nil, begun), s.save()); err != nil {
-			return err
-		}
+	if err := s.give(id, nil, begun); err != nil {
+		return err
 	}
 	var text []byte
 	read := s.now()
@@ -187,6 +187,10 @@ func (s *stream) giveEntries(id shard.ID, entries []shard.Entry) error {
 func (s *stream) give(id shard.ID, text []byte, to feed.Place) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	// The next run takes RowsDue to mean that the consumer has nothing of the shard, and so needs no deletes.
+	if len(text) > 0 && s.saved.Shards[id].Rows == feed.RowsDue {
+		s.saveLocked()
+	}
 	if len(text) > 0 && s.failure == nil {
 		_, s.failure = s.Out.Write(text)
 	}
@@ -205,8 +209,13 @@ func (s *stream) place(id shard.ID) feed.Place {
 func (s *stream) save() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.saveLocked()
+	return s.failure
+}
+
+func (s *stream) saveLocked() {
 	if s.unsaved && s.failure == nil {
 		s.failure, s.unsaved = s.Save(s.cursor), false
+		copy(s.saved.Shards, s.cursor.Shards)
 	}
-	return s.failure
 }

@@ -100,3 +100,34 @@ func TestAStreamOutlastsACrashAmongItsRowsAndATrimmedLog(t *testing.T) {
 	s.saved.Cluster = "other"
 	wantError(t, s.run(c, store), `it is of cluster "other"`)
 }
+
+// lineWatcher is a stream's output.
+type lineWatcher func()
+
+func (seen lineWatcher) Write(text []byte) (int, error) {
+	seen()
+	return len(text), nil
+}
+
+func TestAShardThatWasEmptyIsSavedBeforeItsFirstChange(t *testing.T) {
+	c := oneShard(t)
+	var saved feed.Rows
+	s := &stream{Cluster: c, StreamOptions: StreamOptions{FromStart: true, Ready: func() {}}}
+	s.Save = func(c *feed.Cursor) error { saved = c.Shards[0].Rows; return nil }
+	ctx, stop := context.WithTimeout(t.Context(), patience)
+	defer stop()
+	lines := 0
+	s.Out = lineWatcher(func() {
+		if lines++; saved == feed.RowsDue {
+			t.Error("a line was given, and the checkpoint says that none was")
+		}
+		stop()
+	})
+	must(t, s.begin(ctx))
+	s.lacking++ // Another shard is still being read.
+	must(t, c.WithRows(ctx, 0, func(rows *Rows) error { return s.giveRows(ctx, 0, rows) }))
+	put(t, c, "first")
+	if err := s.followShard(ctx, 0); !errors.Is(err, context.Canceled) || lines != 1 {
+		t.Errorf("it ended with %v after %d lines", err, lines)
+	}
+}

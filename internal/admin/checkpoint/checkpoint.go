@@ -41,10 +41,10 @@ func Open(path string, out *os.File) (*File, error) {
 	}
 	f := &File{path: path, out: out, lock: lock}
 	if err = f.read(); err == nil {
-		err = endLine(out)
+		err = f.beginOutput()
 	}
 	if err != nil {
-		f.Close()
+		_ = lock.Close()
 		return nil, err
 	}
 	return f, nil
@@ -64,7 +64,7 @@ func (f *File) read() error {
 	return nil
 }
 
-// Save stores a cursor, once the output so far is on its disk, or has been taken from its pipe.
+// Save stores a cursor, once the output so far is on its disk, or has been taken from its pipe or socket.
 func (f *File) Save(c *feed.Cursor) error {
 	if err := settle(f.out); err != nil {
 		return fmt.Errorf("the output: %w", err)
@@ -74,7 +74,29 @@ func (f *File) Save(c *feed.Cursor) error {
 }
 
 // Close lets another run take the checkpoint.
-func (f *File) Close() { _ = f.lock.Close() }
+// The output must end with a whole line.
+func (f *File) Close() {
+	_ = os.Remove(f.runningPath()) // If it stays, the next run only begins with an empty line.
+	_ = f.lock.Close()
+}
+
+// runningPath is that of an empty file, which a run leaves behind only if it is killed.
+func (f *File) runningPath() string { return f.path + ".running" }
+
+// beginOutput ends any line that a kill has cut short, since that would spoil the first of this run.
+func (f *File) beginOutput() error {
+	marker, err := os.OpenFile(f.runningPath(), os.O_CREATE|os.O_EXCL, 0o600)
+	killed := errors.Is(err, fs.ErrExist)
+	if !killed && err != nil {
+		return err
+	}
+	_ = marker.Close() // It is empty, or nil.
+	if f.out == nil || !mayEndMidLine(f.out, killed) {
+		return nil
+	}
+	_, err = f.out.WriteString("\n")
+	return err
+}
 
 func settle(out *os.File) error {
 	if out == nil {
@@ -86,26 +108,25 @@ func settle(out *os.File) error {
 		return err
 	case info.Mode().IsRegular():
 		return out.Sync()
-	case info.Mode()&fs.ModeNamedPipe != 0:
-		return awaitEmpty(out)
+	case info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0:
+		return awaitEmpty(out, info.Mode())
 	}
 	return nil
 }
 
-// endLine ends a line that a crash has left unfinished in the output's file, or that would spoil the next.
-func endLine(out *os.File) error {
+// mayEndMidLine looks at the last byte of a file. No other output shows that, and it may have outlived a killed run.
+func mayEndMidLine(out *os.File, killed bool) bool {
 	info, err := out.Stat()
-	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
-		return nil //nolint:nilerr // The output is no file.
+	if err != nil || !info.Mode().IsRegular() {
+		return killed
+	}
+	if info.Size() == 0 {
+		return false
 	}
 	last := make([]byte, 1)
 	if same, err := os.Open(fmt.Sprintf("/dev/fd/%d", out.Fd())); err == nil { // The output itself may not be read.
 		_, _ = same.ReadAt(last, info.Size()-1)
 		_ = same.Close()
 	}
-	if last[0] == '\n' {
-		return nil
-	}
-	_, err = out.WriteString("\n")
-	return err
+	return last[0] != '\n'
 }

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -25,9 +26,20 @@ func cursorAt(at shard.Position) *feed.Cursor {
 }
 
 func TestACheckpointStaysBehindLinesThatDiedInThePipe(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "at")
 	reader, writer, err := os.Pipe()
 	must(t, err)
+	wantBehindUnreadLines(t, reader, writer)
+}
+
+// Node's child_process.spawn gives a child such a socket as its output.
+func TestACheckpointStaysBehindLinesThatDiedInASocket(t *testing.T) {
+	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+	must(t, err)
+	wantBehindUnreadLines(t, os.NewFile(uintptr(ends[0]), "reader"), os.NewFile(uintptr(ends[1]), "writer"))
+}
+
+func wantBehindUnreadLines(t *testing.T, reader, writer *os.File) {
+	path := filepath.Join(t.TempDir(), "at")
 	defer writer.Close()
 	f, err := Open(path, writer)
 	must(t, err)
@@ -68,5 +80,27 @@ func TestALineThatACrashCutShortIsEnded(t *testing.T) {
 	}
 	if _, err := Open(path, nil); err == nil || !strings.Contains(err.Error(), "not a checkpoint") {
 		t.Errorf("another file in place of a checkpoint gave %v", err)
+	}
+}
+
+func TestOnlyARunAfterAKillBeginsAPipeWithALineEnd(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "at")
+	reader, writer, err := os.Pipe()
+	must(t, err)
+	defer reader.Close()
+	for _, text := range []string{"{}\n", `{"sha`, "{}\n", "{}\n"} {
+		f, err := Open(path, writer)
+		must(t, err)
+		_, err = writer.WriteString(text)
+		must(t, err)
+		if strings.HasSuffix(text, "\n") {
+			f.Close()
+		} else {
+			must(t, f.lock.Close()) // That is all that a kill does.
+		}
+	}
+	must(t, writer.Close())
+	if text, _ := io.ReadAll(reader); string(text) != "{}\n{\"sha\n{}\n{}\n" {
+		t.Errorf("the reader got %q", text)
 	}
 }

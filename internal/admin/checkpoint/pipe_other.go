@@ -2,7 +2,10 @@
 
 package checkpoint
 
-import "os"
+import (
+	"io/fs"
+	"os"
+)
 
 // awaitEmpty does nothing, since only Linux tells a pipe's writer how much is unread.
-func awaitEmpty(*os.File) error { return nil }
+func awaitEmpty(*os.File, fs.FileMode) error { return nil }

@@ -25,8 +25,9 @@ const (
 	// MarkAge is that of the read which says how far a shard has come. A smaller one would wake resting copies.
 	MarkAge = time.Second
 	// PollEvery is how often a stream asks that.
-	PollEvery   = 250 * time.Millisecond
-	markTimeout = 3 * time.Second
+	PollEvery     = 250 * time.Millisecond
+	markTimeout   = 3 * time.Second
+	accessTimeout = time.Second
 	// pagesAtOnce bounds a reader's memory while it is behind in every shard.
 	pagesAtOnce = 512
 )
@@ -79,9 +80,10 @@ func New(router *route.Router, complain func(error)) *Logs {
 // Taker gets a shard's next entries, which it may keep. If it fails, the reader stays where it was.
 type Taker func([]shard.Entry) error
 
-// CheckAccess fails at once if the token may not read whole shards.
+// CheckAccess fails if the token may not read whole shards, which a reader would otherwise learn only at the next write.
+// Any node refuses that at once. The answer to an allowed request may wait for a copy that is down, and is not needed.
 func (l *Logs) CheckAccess(ctx context.Context) error {
-	denied := l.router.Do(ctx, &wire.Request{Verb: wire.Follow, MaxAge: shard.MaxAge}, route.Plan{}).Err
+	denied := l.router.Do(ctx, &wire.Request{Verb: wire.Follow, MaxAge: shard.MaxAge}, route.Plan{Timeout: accessTimeout}).Err
 	if denied != nil && (denied.Code == wire.NoAuth || denied.Code == wire.NoPerm) {
 		return denied
 	}
