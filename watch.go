@@ -170,7 +170,7 @@ func (s *Session) eventOf(id ShardID, entry shard.Entry, tag []byte, seen *route
 func changesOf(entry shard.Entry, tag []byte) []Change {
 	var changes []Change
 	for e := range command.Changes(entry) {
-		if !e.Under(tag) || e.IsRestores() {
+		if !e.Under(tag) {
 			continue
 		}
 		database, name := e.Place()

@@ -20,9 +20,6 @@ func appendOrigin(dst []byte, id shard.ID, at shard.Position, date shard.WallTim
 func appendEntry(dst []byte, id shard.ID, e shard.Entry) []byte {
 	date, expires := e.Date(), e.IsExpiry()
 	for c := range command.Changes(e) {
-		if c.IsRestores() {
-			continue
-		}
 		dst = appendOrigin(dst, id, e.Position, date)
 		if expires {
 			dst = append(dst, `,"expired":true`...)

@@ -118,9 +118,7 @@ func (s *shardCopy) apply(ctx context.Context, entries []shard.Entry) error {
 	r := s.newRound()
 	for _, entry := range entries {
 		for change := range command.Changes(entry) {
-			if !change.IsRestores() {
-				r.add(s.opsFor(&change)...)
-			}
+			r.add(s.opsFor(&change)...)
 		}
 	}
 	return r.commit(ctx, func(batch []shard.Op, results []int64, refusal error) error {

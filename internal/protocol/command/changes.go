@@ -122,6 +122,7 @@ func (c *Change) Word() string {
 }
 
 // Changes yields an entry's effects, with those on elements gathered into the change of their key.
+// It leaves out a restore's own keys, which are no data.
 func Changes(entry shard.Entry) iter.Seq[Change] {
 	return func(yield func(Change) bool) {
 		var c Change
@@ -130,7 +131,8 @@ func Changes(entry shard.Entry) iter.Seq[Change] {
 				c.gather(effect)
 				continue
 			}
-			if c.Finish(effect); !yield(c) {
+			c.Finish(effect)
+			if !c.IsRestores() && !yield(c) {
 				return
 			}
 			c = Change{}
