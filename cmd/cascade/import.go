@@ -30,6 +30,9 @@ With --from-line and a pipe, one that continues a key of another type fails it o
 		return cmp.Or(source.check(cmd, args), recognizeImport(target, source, args))
 	}
 	cmd.RunE = target.withBulk(func(cmd *cobra.Command, cluster *backup.Cluster, args []string) (string, error) {
+		if err := cluster.Router().CheckLevel(); err != nil {
+			return "", err
+		}
 		if source.from != "" {
 			return source.copy(cmd, target, cluster)
 		}

@@ -18,8 +18,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/admin/backup"
 	"github.com/cascade-kv/cascade/internal/admin/migrate"
 	"github.com/cascade-kv/cascade/internal/admin/rdb"
-	"github.com/cascade-kv/cascade/internal/net/route"
-	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/sys/textfile"
@@ -103,13 +101,6 @@ func (s *redisSource) options(cmd *cobra.Command, target *clusterFlag, cluster *
 		},
 		AskTime: cluster.AskTime,
 		Now:     func() shard.WallTime { return cmp.Or(router.TimeOfDay(0), clock.Wall()) },
-	}
-	level, result := router.Level(ctx, route.Plan{})
-	if result.Err != nil {
-		return o, result.Err
-	}
-	if o.Level = level; s.into != 0 && level < shard.Level5 {
-		return o, command.ErrLevel("--into", shard.Level5)
 	}
 	return o, nil
 }

@@ -25,8 +25,9 @@ import (
 
 const archiveName = "archive.json"
 
-// archiveFormat is that of archive.json. Its entries tell their own forms.
-const archiveFormat = 3
+// archiveFormat is that of archive.json. Its entries tell their own forms, so all formats are read alike.
+// Format 4 keeps release 6e8a7280 out, which would take the deadline of a field for a part of its value.
+const archiveFormat = 4
 
 // archive is an archive's first file.
 type archive struct {

@@ -88,6 +88,9 @@ func (r *restore) reportOpened() error {
 }
 
 func (c *Cluster) newRestore(ctx context.Context, from Origin) (*restore, error) {
+	if err := c.router.CheckLevel(); err != nil {
+		return nil, err
+	}
 	s, err := from.open(ctx, c.unfinishedCut)
 	if err != nil {
 		return nil, err

@@ -87,6 +87,9 @@ func (c *Cluster) PlanDatabase(ctx context.Context, from Origin, database shard.
 }
 
 func (c *Cluster) plan(ctx context.Context, from Origin, tag []byte, ifEmpty string) (*TagPlan, error) {
+	if err := c.router.CheckLevel(); err != nil {
+		return nil, err
+	}
 	s, err := from.open(ctx, noCut)
 	if err != nil {
 		return nil, err

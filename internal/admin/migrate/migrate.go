@@ -21,7 +21,6 @@ import (
 // Options say where the keys go.
 type Options struct {
 	Shards int
-	Level  shard.Level // The cluster's, when the import began.
 	// Commit writes ops that share a shard, once. If they fail as a whole, the error is a *wire.Refusal.
 	Commit func(context.Context, []shard.Op) (shard.Outcome, shard.Position, error)
 	Dial   func(context.Context) (*cascade.Client, error)

@@ -66,7 +66,7 @@ func (r *replay) take(command value) error {
 	if slices.Contains(memberExpiring, name) {
 		return r.omissions.add(r.selected, command.at(1).text, "it is "+rdb.ExpiringMembers)
 	}
-	ops := translate(name, r.moveDeadline(name, words), r.Level)
+	ops := translate(name, r.moveDeadline(name, words))
 	if len(ops) == 0 || r.selected != r.Database {
 		question := []string{"COMMAND", "GETKEYS", name}
 		for _, word := range words[min(1, len(words)):] {

@@ -9,19 +9,17 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// translate returns the ops that repeat a command in a cluster at some level, or nothing if its keys
+// translate returns the ops that repeat a command, or nothing if its keys
 // must be copied again. The name is in lower case.
-func translate(name string, words [][]byte, level shard.Level) []shard.Op {
+func translate(name string, words [][]byte) []shard.Op {
 	as := func(name string, arguments ...[]byte) []shard.Op {
-		return translate(name, slices.Insert(arguments, 0, []byte(name)), level)
+		return translate(name, slices.Insert(arguments, 0, []byte(name)))
 	}
 	switch {
 	case name == "msetnx":
 		return as("mset", slices.Clone(words[1:])...)
 	case name == "smove" && len(words) == 4:
 		return append(as("srem", words[1], words[3]), as("sadd", words[2], words[3])...)
-	case name == "hsetex" && level < shard.Level5 && len(words) > 5 && command.Is(words[2], "keepttl") && command.Is(words[3], "fields"): // Redis 8 sends HINCRBYFLOAT so.
-		return as("hset", slices.Concat(words[1:2], words[5:])...)
 	}
 	call, bad := command.Parse(words)
 	switch {
@@ -29,12 +27,12 @@ func translate(name string, words [][]byte, level shard.Level) []shard.Op {
 		return nil
 	case call.HasPlan():
 		return translatePlan(call)
-	case (name == "lmove" || name == "rpoplpush") && call.Level <= level:
+	case name == "lmove" || name == "rpoplpush":
 		return translateMove(call)
-	case call.ReplaysAlike() && call.Level <= level:
+	case call.ReplaysAlike():
 	case call.Command.Keys != command.OneKey, call.Has(command.Timed) && !namesNoLifetime(name, words):
 		return nil // What else it depends on may differ here.
-	case call.Level > level, len(words) > shard.MaxBatchKeys:
+	case len(words) > shard.MaxBatchKeys:
 		return nil
 	}
 	return amend(call.Op(shard.RESP2))

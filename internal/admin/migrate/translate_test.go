@@ -13,9 +13,9 @@ func TestWhichCommandsAreRepeated(t *testing.T) {
 	kinds := map[shard.OpKind]string{
 		shard.OpPut: "put", shard.OpDelete: "delete", shard.OpIncrement: "add", shard.OpExpire: "expire", shard.OpCheck: "check", shard.OpCommand: "command",
 	}
-	describe := func(line string, level shard.Level) string {
+	describe := func(line string) string {
 		var all []string
-		for _, op := range translate(strings.Fields(line)[0], bytes.Fields([]byte(line)), level) {
+		for _, op := range translate(strings.Fields(line)[0], bytes.Fields([]byte(line))) {
 			if op.Kind != shard.OpCheck && op.If != shard.Always {
 				t.Errorf("%s has kept a condition", line)
 			}
@@ -44,11 +44,8 @@ func TestWhichCommandsAreRepeated(t *testing.T) {
 		"hexpire h 7 FIELDS 1 a":          "",
 		"rename a b":                      "",
 	} {
-		if got := describe(line, shard.Level5); got != want {
+		if got := describe(line); got != want {
 			t.Errorf("%s becomes %q, want %q", line, got, want)
 		}
-	}
-	if got := describe("append k v", shard.Level4); got != "" {
-		t.Errorf("at level 4, APPEND becomes %q", got)
 	}
 }

@@ -181,8 +181,6 @@ func (l *loader) store(ctx context.Context, key *rdb.Key) (err error) {
 		unfit = otherDatabase(key.Database)
 	case key.Foreign != "":
 		unfit = "it is " + key.Foreign
-	case key.Type >= shard.TypeList && l.Level < shard.Level5:
-		unfit = fmt.Sprintf("it is a %v, which needs feature level %d", key.Type, shard.Level5)
 	default:
 		unfit = cmp.Or(misnamed(key.Name), tooLarge("its value", key.Value, shard.MaxValueBytes))
 	}
@@ -211,9 +209,6 @@ func (l *loader) storeMembers(ctx context.Context, key *rdb.Key) (unfit string, 
 		}
 		if key.Type == shard.TypeStream && !m.FitsStream() {
 			return "the name of one of its groups or consumers is too long", l.write(ctx, deletion(key.Name))
-		}
-		if m.HasLifetime() && l.Level < shard.Level5 {
-			return fmt.Sprintf("its fields expire, which needs feature level %d", shard.Level5), l.write(ctx, deletion(key.Name))
 		}
 		if l.stored != nil { // The import follows its source.
 			l.fields.note(key.Name, m.ExpiresAt)

@@ -2,6 +2,7 @@ package route
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -14,4 +15,12 @@ func (r *Router) Level(ctx context.Context, plan Plan) (shard.Level, Result) {
 		result = r.describe(ctx, plan)
 	}
 	return r.Layout().Level.Number(), result
+}
+
+// CheckLevel refuses a cluster that an earlier release keeps below the level whose data and requests this program takes for granted.
+func (r *Router) CheckLevel() error {
+	if level := r.Layout().Level.Number(); level < shard.OldestLevel {
+		return fmt.Errorf("the cluster is at feature level %d, and this release needs level %d; finish the cluster's upgrade first", level, shard.OldestLevel)
+	}
+	return nil
 }

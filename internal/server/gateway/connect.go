@@ -49,6 +49,10 @@ func (g *gateway) dial(ctx context.Context) (*route.Router, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := router.CheckLevel(); err != nil {
+		router.Close()
+		return nil, err
+	}
 	if router.Within() != nil {
 		router.Close()
 		return nil, errors.New("a gateway's own token cannot be confined; give it the gateway folder, and its clients the confined tokens")

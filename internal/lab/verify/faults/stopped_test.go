@@ -5,6 +5,7 @@ package faults
 import (
 	"errors"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -37,6 +38,16 @@ func wantRows(t *testing.T, c *devcluster.Cluster, name string, rows dump) {
 	}
 }
 
+// wantTooOldToWrite checks that this commit's programs begin no work that a cluster at level 4 could not finish.
+func wantTooOldToWrite(t *testing.T, current string, c *devcluster.Cluster) {
+	const want = "the cluster is at feature level 4, and this release needs level 5"
+	saved := filepath.Join(c.Dir, "saved")
+	awaitOutput(t, current, c, "", "backup", saved, addrFlag(c))
+	for _, args := range [][]string{{"restore", saved}, {"restore", saved, "--tag=stored-1"}, {"import"}, {"gateway", "--listen=" + devclustertest.FreeAddr(t)}} {
+		awaitOutput(t, current, c, want, append(args, addrFlag(c))...)
+	}
+}
+
 // The fixtures are copies, whose control folders are set aside. Here every folder is opened where it was written.
 func TestAStoppedClusterOfAnEarlierReleaseStartsWhole(t *testing.T) {
 	for _, commit := range earlierReleases {
@@ -45,6 +56,9 @@ func TestAStoppedClusterOfAnEarlierReleaseStartsWhole(t *testing.T) {
 			old, current := buildRelease(t, commit).binary(), devclustertest.Binary(t)
 			c := devclustertest.Start(t, devcluster.Options{Binary: old, Nodes: 4, Shards: 4, Controls: 3})
 			rows := importRows(t, c)
+			if commit == levelFourRelease {
+				wantTooOldToWrite(t, current, c)
+			}
 			killAll(c)
 			restartWith(t, current, c.Processes()...)
 			devclustertest.WaitReady(t, c)
@@ -56,6 +70,10 @@ func TestAStoppedClusterOfAnEarlierReleaseStartsWhole(t *testing.T) {
 				if err == nil || !strings.Contains(string(out), "upgrade the caller") {
 					t.Errorf("the release's %s ended with %v: %.300s", args[0], err, out)
 				}
+			}
+			if commit == levelFourRelease {
+				startArchiver(t, current, c).stop(t)
+				awaitOutput(t, old, c, "format 4", "restore", archiveOf(c), "--check")
 			}
 		})
 	}
