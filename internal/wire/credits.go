@@ -2,8 +2,11 @@ package wire
 
 import "time"
 
-// Grant is no request. A primary answers no call with it, to tell a link of shard.Level5 its Credits.
-const Grant Verb = 56
+// These are no requests. A primary answers no call with them, to tell a link its Credits.
+const (
+	Grant     Verb = 56
+	GrantRate Verb = 57 // It also has a Rate, and is only for a link of shard.Level6.
+)
 
 // Credits size the window of writes that a link may have in flight to a primary. Package credit has the rules.
 type Credits struct {
@@ -14,13 +17,22 @@ type Credits struct {
 }
 
 // Response returns the message that grants the credits.
-func (c Credits) Response() *Response { return &Response{Call: noCall, Verb: Grant, Credits: c} }
+func (c Credits) Response() *Response {
+	if c.Rate != 0 {
+		return &Response{Call: noCall, Verb: GrantRate, Credits: c}
+	}
+	return &Response{Call: noCall, Verb: Grant, Credits: c}
+}
 
-func (c *codec) credits(credits *Credits) {
+func (c *codec) credits(verb Verb, credits *Credits) {
 	number(c, &credits.Spare)
 	number(c, &credits.Burst)
 	number(c, &credits.Commit)
-	number(c, &credits.Rate)
+	if verb == GrantRate {
+		number(c, &credits.Rate)
+	} else {
+		credits.Rate = 0
+	}
 	if credits.Spare <= 0 || credits.Rate < 0 || credits.Burst < 0 || credits.Commit < 0 {
 		c.fail()
 	}

@@ -73,9 +73,10 @@
 // A check may have a value of 32 bytes, which bounds the primary's time of day (command.TimeRange). Its result is then
 // that time, which also follows the index of the failed operation if it is out of bounds.
 //
-// Before it confirms a write, a primary tells a sender of feature level 5 of any change in its credits. That is an
+// Before it confirms a write, a primary tells a sender of any change in its credits. That is an
 // answer with the verb Grant, under the greatest call id. It has the spare credits, those for a burst, and how long the
-// writes that follow have taken from their step to their commit.
+// writes that follow have taken from their step to their commit. A sender of feature level 6 may get GrantRate in its
+// place, which adds a rate.
 //
 // A forwarder's answer has the code 7e and the primary's config in place of OK, and puts 7f before a refusal's code and
 // a time to wait after it if the primary is only slow.

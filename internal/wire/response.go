@@ -179,8 +179,8 @@ func (r *Response) walk(c *codec) {
 	case Renew, AgreedTime, Depart:
 	case Time:
 		number(c, &r.Clock)
-	case Grant:
-		c.credits(&r.Credits)
+	case Grant, GrantRate:
+		c.credits(r.Verb, &r.Credits)
 	case Reach:
 		number(c, &r.Outlook)
 		text(c, &r.Via)

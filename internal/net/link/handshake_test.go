@@ -145,3 +145,15 @@ func FuzzGreeting(f *testing.F) {
 		}
 	})
 }
+
+func TestACallerBelowTheOldestLevelIsRefused(t *testing.T) {
+	node := newTestNet(t).start("a", "east", func(o *Options) { o.Client = func(*Conn, Hello) {} })
+	for level, want := range map[shard.Level]bool{0: false, shard.OldestLevel - 1: false, shard.OldestLevel: true} {
+		hello := Hello{Kind: KindClient, Speaks: wire.Spoken(), Level: level}
+		for _, err := range []error{node.admit(hello), Gateway{}.admit(&hello)} {
+			if admitted := err == nil; admitted != want || !admitted && !strings.Contains(err.Error(), "upgrade the caller") {
+				t.Errorf("a caller of level %d got %v", level, err)
+			}
+		}
+	}
+}

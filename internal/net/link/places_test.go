@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 func TestRoutersTakeNoPlaceFromClients(t *testing.T) {
@@ -22,7 +23,7 @@ func TestRoutersTakeNoPlaceFromClients(t *testing.T) {
 	}
 	must(t, dial(ClientOptions{Router: true}))
 	must(t, dial(ClientOptions{Forwarder: true}))
-	if a.admit(Hello{Kind: KindClient, Router: true, Rights: auth.ReadWrite.Rights()}) == nil {
+	if a.admit(Hello{Kind: KindClient, Router: true, Level: shard.NewestLevel, Rights: auth.ReadWrite.Rights()}) == nil {
 		t.Error("a client with a token passed the limit by calling itself a router")
 	}
 }

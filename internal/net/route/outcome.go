@@ -24,7 +24,7 @@ func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
 		if response.Verb == wire.Time && response.Code == wire.OK {
 			r.reminded(p, response.Clock, now)
 		}
-		if response.Verb == wire.Grant && response.Code == wire.OK {
+		if (response.Verb == wire.Grant || response.Verb == wire.GrantRate) && response.Code == wire.OK {
 			p.conn.writes.Granted(response.Credits)
 		}
 		if response.Code != wire.OK || response.Forwarded {

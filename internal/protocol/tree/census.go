@@ -100,7 +100,7 @@ func (n *Node) Tick() {
 		sum.Lagging = sum.Followers // Those below may get too little to notice, but are no fresher.
 	}
 	n.lateness.review(n.host.Now)
-	if n.host.Level >= shard.Level5 {
+	if n.host.Level >= shard.Level6 {
 		n.lateness.count(&sum)
 	}
 	most := uint32(len(n.host.Layout.Nodes))

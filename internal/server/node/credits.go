@@ -16,7 +16,10 @@ func (c *client) grantCredits(takenAt shard.Instant, late bool) {
 	e := &c.node.engine
 	commit := max(e.beganAt.Sub(takenAt), 0) // This may be the write's own step, which began before it was taken.
 	credits, changed := e.issuer.Grant(&c.account, late, commit, e.beganAt)
-	if changed && c.level >= shard.Level5 {
+	if c.level < shard.Level6 {
+		credits.Rate = 0
+	}
+	if changed {
 		c.answerInStep(credits.Response())
 	}
 }

@@ -29,7 +29,7 @@ func TestACommandTakesAHundredThousandKeys(t *testing.T) {
 	keys := manyKeys(100_000)
 	for _, setting := range []string{"READONLY", "READWRITE"} {
 		f := newFake()
-		_, addr := f.serve(t, Options{Level: atLevel(shard.Level5)})
+		_, addr := f.serve(t, Options{Level: atLevel(shard.Level6)})
 		c := dial(t, addr)
 		c.do("%s", setting)
 		want := slices.Repeat([]string{"$-1"}, len(keys))
@@ -90,7 +90,7 @@ func TestACommandWithManyKeysIsAtomicInANumberedDatabase(t *testing.T) {
 
 func TestANumberedDatabaseRefusesWhatItCannotDoAtOnce(t *testing.T) {
 	f, keys := newFake(), manyKeys(shard.MaxDatabaseKeys+1)
-	_, addr := f.serve(t, Options{Level: atLevel(shard.Level5)})
+	_, addr := f.serve(t, Options{Level: atLevel(shard.Level6)})
 	c, home := dial(t, addr), shard.OfTag(shard.Database(3).Tag(), testShards)
 	c.play("SELECT 3 => +OK\nMSET key:0 a key:8000 b key:9999 c => +OK\nSET large " + strings.Repeat("v", 10_000) + " => +OK")
 	before := f.Applied(home)
@@ -114,7 +114,7 @@ func TestAFullDiskTakesADeleteOfManyKeys(t *testing.T) {
 		}
 		return nil
 	}
-	_, addr := f.serve(t, Options{Level: atLevel(shard.Level5)})
+	_, addr := f.serve(t, Options{Level: atLevel(shard.Level6)})
 	c := dial(t, addr)
 	c.play("SELECT 3 => +OK")
 	c.expect("UNLINK", c.withKeys("UNLINK", manyKeys(2000)), ":0")
@@ -143,4 +143,20 @@ func TestLargeValuesAreReadInSmallerParts(t *testing.T) {
 	}
 	c.expect("too much", c.withKeys("MGET", slices.Repeat([]string{"k"}, 2000)), "-TOOLARGE the values have more than...")
 	c.play("PING => +PONG")
+}
+
+func TestBelowLevel6NoRequestHasMoreKeysThanAnOlderNodeReads(t *testing.T) {
+	f := newFake()
+	_, addr := f.serve(t, Options{Level: atLevel(shard.Level5)})
+	f.locked(func() {
+		f.intercept = func(req *wire.Request) *wire.Refusal {
+			if len(req.Keys) > shard.MaxBatchKeys {
+				t.Errorf("a request has %d keys", len(req.Keys))
+			}
+			return nil
+		}
+	})
+	c := dial(t, addr)
+	c.play("SELECT 3 => +OK\nREADWRITE => +OK\nMSET key:0 a key:1999 b => +OK")
+	c.expect("EXISTS", c.withKeys("EXISTS", manyKeys(2000)), ":2")
 }

@@ -9,7 +9,8 @@ import (
 )
 
 // Every command is atomic in a numbered database. So there one with many keys is a single large request,
-// and never runs in the parts of manykeys.go. One that is too large for that is refused. See journal/many-keys.md.
+// and never runs in the parts of manykeys.go. One that is too large for that is refused.
+// Below shard.Level6 it does run in parts, since an older node cannot read so large a request. See journal/many-keys.md.
 
 var errNotAtOnce = wire.Refuse(wire.TooLarge, "in a numbered database a command is atomic, so it may have %d keys, and %d bytes of keys or of values; "+
 	"nothing was done; send the keys in several commands, or use FLUSHDB to delete them all", shard.MaxDatabaseKeys, shard.MaxBatchBytes)
