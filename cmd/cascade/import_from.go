@@ -84,11 +84,11 @@ func (s *redisSource) check(cmd *cobra.Command, args []string) error {
 }
 
 // options say how the keys reach the cluster.
-func (s *redisSource) options(cmd *cobra.Command, target *clusterFlag, cluster *backup.Cluster) (migrate.Options, error) {
+func (s *redisSource) options(cmd *cobra.Command, target *clusterFlag, cluster *backup.Cluster) migrate.Options {
 	ctx, router := cmd.Context(), cluster.Router()
 	awaitStrays := sync.OnceValue(func() error { return cluster.AwaitStrays(context.WithoutCancel(ctx)) })
 	go awaitStrays() //nolint:errcheck // The first commit gets the error.
-	o := migrate.Options{
+	return migrate.Options{
 		Shards: cluster.Shards(), Database: rdb.Database(s.database), Into: shard.Database(s.into), Progress: cmd.ErrOrStderr(), Keys: cmd.OutOrStdout(),
 		Commit: func(ctx context.Context, ops []shard.Op) (shard.Outcome, shard.Position, error) {
 			if err := awaitStrays(); err != nil {
@@ -102,15 +102,11 @@ func (s *redisSource) options(cmd *cobra.Command, target *clusterFlag, cluster *
 		AskTime: cluster.AskTime,
 		Now:     func() shard.WallTime { return cmp.Or(router.TimeOfDay(0), clock.Wall()) },
 	}
-	return o, nil
 }
 
 func (s *redisSource) copy(cmd *cobra.Command, target *clusterFlag, cluster *backup.Cluster) (string, error) {
 	ctx := cmd.Context()
-	o, err := s.options(cmd, target, cluster)
-	if err != nil {
-		return "", err
-	}
+	o := s.options(cmd, target, cluster)
 	if seeds, isCascade := s.cascadeSeeds(); isCascade {
 		return s.copyCascade(cmd, seeds, cluster, o)
 	}

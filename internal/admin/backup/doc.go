@@ -166,10 +166,12 @@
 //
 // The changes are ordinary writes, which feeds show and the archive records, so they can be undone in the same way.
 // They are one atomic write if they fit 2 MiB and 1,000 operations, and the primary's limits on any write. A collection
-// takes up to three operations, and up to two for each further 500 members. Otherwise readers can see a part of them,
-// which the command then says, and after a failure it must be run again. The tag is not locked. No write that comes
-// after the list is overwritten: if a listed key has changed, the command stops with an error, and says whether it had
-// changed any.
+// takes up to three operations, and up to two for each further 500 members. A large one other than a stream gets only
+// the members that differ. Otherwise readers can see a part of the changes, which the command then says, and after a
+// failure it must be run again. A key takes several writes only if its own changes fit no single one. An interrupt then
+// waits for that key's last write, and any other failure names the key. The tag is not locked. No write that comes after
+// the list is overwritten: if a program has written a listed key, the command stops with an error, and says whether it
+// had changed any. An expiry does not stop it.
 //
 // The command reads the tag's whole shard, from the archive and from the cluster. It holds both versions of the tag in
 // memory, so allow 1 KB for each small member.
@@ -201,7 +203,7 @@
 //
 // # An archive's files
 //
-//   - archive.json: the format (3), the cluster, and the shards of each group.
+//   - archive.json: the format (4), the cluster, and the shards of each group.
 //   - group-000/base/...-shard-00007.jsonl.zst: a base, in the lines of a backup.
 //   - group-000/log/000000000042: a segment: 3 s or 8 MiB of the group's entries, each with its date. Its header has
 //     checksums, the homes, where each log ends, and the list of bases if that has changed.

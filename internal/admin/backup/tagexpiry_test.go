@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/admin/depot"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -166,5 +167,26 @@ func TestAnInterruptWaitsForTheKeyInHand(t *testing.T) {
 	}
 	if p = plan(); p.Unchanged != 1 || !slices.Equal(p.Added, []string{"{u}b"}) {
 		t.Errorf("%d keys are whole, and %q are missing", p.Unchanged, p.Added)
+	}
+}
+
+// A run that is killed after its first write leaves what that wrote.
+func TestAKilledRestoreLeavesAHugeKeyAsItWasOrAsItWasSaved(t *testing.T) {
+	c := oneShard(t)
+	bug := knownbug.Always(t, "failed-restore-leaves-a-huge-key-in-part", "neither")
+	const common, saved = 100, 3000
+	p := saveThenReplace(t, c, []item{numbered("{u}a", shard.TypeHash, 0, saved, 1000)}, []item{numbered("{u}a", shard.TypeHash, saved-common, saved, 1000)})()
+	w := newTagWriter(c, p.tag, p.listedAt, p.versions)
+	if err := w.writeAtOnce(t.Context(), p.changes); errors.Is(err, errTooMuch) {
+		must(t, w.write(t.Context(), w.safest(p.changes[0]).firstBatch))
+	}
+	var lines strings.Builder
+	_, err := c.Export(t.Context(), &lines)
+	must(t, err)
+	if !strings.Contains(lines.String(), fmt.Sprintf(`"name":"%d"`, saved-1)) {
+		t.Error("a field is gone that the hash had, and that was saved")
+	}
+	if fields := strings.Count(lines.String(), `"name"`); fields != common && fields != saved {
+		bug.Error(fmt.Sprintf("the hash has %d fields, so it is neither as it was nor as it was saved", fields))
 	}
 }
