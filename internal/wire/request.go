@@ -248,8 +248,8 @@ func (r *Request) IsRead() bool {
 type Refusal struct {
 	Code   Code
 	Reason string
-	// Wait is how long the caller should rest before it asks again. Only the answer to a
-	// Forward has one. It says that the primary is only slow, so no other way would help.
+	// Wait is how long the caller should rest before it asks again. In the answer to a
+	// Forward, it says that the primary is only slow, so no other way would help.
 	Wait time.Duration
 }
 

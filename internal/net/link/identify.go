@@ -57,6 +57,9 @@ func secureDialled(tcp net.Conn, addr string, h Hello, credentials *auth.Credent
 	c.records.inLine = inLine
 	err := c.handshake()
 	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
+		if alert.Err.Error() == alertFull.Error() {
+			return nil, errFull
+		}
 		return nil, fmt.Errorf("%w (%w)", admit.ErrTooManyHandshakes, err)
 	}
 	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {

@@ -40,7 +40,7 @@ func (r *Router) sendAlone(p *peer, n *connection) {
 		return
 	}
 	defer n.sending.Unlock()
-	if err := r.sendFrame(p, n); err != nil {
+	if err := r.sendFrame(p, n, 0); err != nil {
 		r.disconnect(p, n, err)
 	}
 }

@@ -167,6 +167,10 @@
 //   - Client, when 65,536 watches are in flight, or they take half as many bytes as calls may: further watches are
 //     shed. They take no room from other calls. A gateway has these limits and the ones above for all its clients
 //     together.
+//   - Client, when a gateway has refused it for its own overload in the last 2 s: it bounds its calls in flight there,
+//     so that about one in nine is refused, and sheds the rest. An answer within 50 ms ends that.
+//   - Gateway, when two rounds of its Go clients' turns in a row have taken over 100 ms: each further turn of that
+//     round passes on one request, and its others are shed.
 //   - Gateway, when a Go client has as many reads of one shard in flight, or as many writes, as are left of its 16,384
 //     places: further ones of that shard are shed. So one shard can take 8,192, and shards that are down always leave
 //     room for the others.

@@ -125,7 +125,7 @@ func (r *Router) revise(p *peer, now shard.Instant) {
 		case err == nil && next != have:
 			r.nextRevise = 0
 		case err == nil, result.Err != nil && result.Err.Cause != nil: // A slow node is no reason to dial others.
-		case len(r.seeds) == 0:
+		case len(r.seeds) == 0, p.gateway:
 			r.fetchLayout(p, r.now())
 		default:
 			r.refresh(r.now())
@@ -133,8 +133,8 @@ func (r *Router) revise(p *peer, now shard.Instant) {
 	}), now), now)
 }
 
-// fetchLayout is refresh for a node's router, which has no seeds, and perhaps no control store. It
-// asks p, which has a newer layout and cannot give the changes.
+// fetchLayout asks p, which has a newer layout and cannot give the changes. It is for a node's router, which
+// has no seeds and perhaps no control store, and for a gateway, which a crowd should not cost new connections.
 func (r *Router) fetchLayout(p *peer, now shard.Instant) {
 	if now < r.nextRefresh {
 		return

@@ -74,6 +74,9 @@ func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
 
 func (r *Router) refused(c *call, p *peer, response *wire.Response, now shard.Instant) {
 	c.unsure = c.unsure || response.Code == wire.Unknown
+	if p.gateway && response.Refusal == GatewayBusy {
+		p.window.refused(p.inFlight, now)
+	}
 	if response.Wait > 0 && c.forwarded {
 		p.owesSince, p.slowUntil = 0, now.Add(response.Wait)
 	}
@@ -141,6 +144,7 @@ func (r *Router) succeed(c *call, p *peer, response *wire.Response, now shard.In
 	if c.gate != nil {
 		c.gate.outage = outage{}
 		p.served(c, now)
+		p.window.served(now.Sub(c.began))
 	}
 	if r.opts.Merge && c.gate != nil {
 		r.gates[c.shard].highest = max(r.gates[c.shard].highest, response.Position)

@@ -205,7 +205,7 @@ func (r *Router) startRead(c *call, now shard.Instant) {
 		p = g.feeder
 	}
 	leaves := r.send(c, p, now, c.verb == wire.Get || c.verb == wire.Scan)
-	r.schedule(c, hedgeAt(leaves, patience(p, c.verb, c.maxAge)), now)
+	r.schedule(c, hedgeAt(leaves, patience(p, c.verb, c.maxAge)+r.ownShare()), now)
 }
 
 // hedge adds an attempt to a read that is slow, refused or rested. Only the group's

@@ -14,8 +14,17 @@ const keptAnswerBytes = 256 << 10
 
 var spareFrames = sync.Pool{New: func() any { return new([]byte) }}
 
-// answers gives each Go client one frame for a frame of a node's answers.
-type answers struct{ filled route.Answered[*outbox] }
+// answers gives each Go client one frame for all the answers of a round.
+type answers struct {
+	filled route.Answered[*outbox]
+	rounds *rounds
+}
+
+func newAnswers() *answers {
+	a := new(answers)
+	a.rounds = newRounds(a.sendAll)
+	return a
+}
 
 // outbox is one client's next frame.
 type outbox struct {
@@ -41,7 +50,10 @@ func (a *answers) add(o *outbox, response *wire.Response) {
 	}
 }
 
-func (a *answers) flush() {
+// flush sends the answers at the end of the round.
+func (a *answers) flush() { a.rounds.open() }
+
+func (a *answers) sendAll() {
 	a.filled.Flush(func(o *outbox) {
 		o.mu.Lock()
 		defer o.mu.Unlock()

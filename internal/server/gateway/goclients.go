@@ -44,6 +44,7 @@ type goClients struct {
 	held    *link.Holdings
 	stopped <-chan struct{}
 
+	afresh   afresh
 	layouts  layouts.History
 	noting   sync.Mutex
 	lastSeen *placement.Layout // The newest that a client has been told of.
@@ -52,7 +53,7 @@ type goClients struct {
 func (g *gateway) newGoClients(router *route.Router, session *route.Session, cluster *clusterClock) *goClients {
 	layout := router.Layout()
 	return &goClients{
-		router: router, session: session, cluster: cluster, metrics: g.metrics, answers: &g.answers, held: link.NewHoldings(g.inTransit()), stopped: g.stopped, lastSeen: layout,
+		router: router, session: session, cluster: cluster, metrics: g.metrics, answers: g.answers, held: link.NewHoldings(g.inTransit()), stopped: g.stopped, lastSeen: layout,
 		door: link.Gateway{
 			Cluster: layout.Cluster, Region: router.Region(), Zone: g.Zone, Machine: machine.ID(), Callers: g.access.callers,
 			TimeOfDay: func() shard.WallTime { return router.TimeOfDay(cluster.timeOfDay().Latest) },
@@ -70,11 +71,12 @@ func (s *goClients) serve(socket net.Conn, first []byte, admitted, ended func())
 		c.outbox.conn, c.outbox.level = conn, hello.Level
 		conn.Defer(s.held.Count(conn))
 		conn.Defer(func() {
+			s.afresh.forget(c)
 			for _, id := range c.places.allRouted() {
 				s.router.Cancel(id, errWithdrawn)
 			}
 		})
-		conn.Attend(c.serveFrame)
+		conn.Attend(c.serveInput)
 	}, ended)
 }
 
@@ -88,31 +90,52 @@ type goClient struct {
 	reminder wire.Reminder
 	places   places
 	outbox   outbox
+
+	// Of the present turn.
+	arrival   shard.Instant
+	refusing  bool // The gateway is overloaded.
+	passedOne bool // That goes on even then, so a round makes progress however many clients it has.
 }
 
-// serveFrame reports whether the connection goes on.
-func (c *goClient) serveFrame() bool {
-	req := new(wire.Request)
+// serveInput takes all the frames that one read has brought, and reports whether the connection goes on.
+func (c *goClient) serveInput() bool {
 	frame, err := c.conn.ReadFrame()
-	taken := uint64(0)
-	for arrival := clock.Now(); err == nil && len(frame) > 0 && !c.conn.Evicted(); {
-		if frame, err = req.Decode(frame); err == nil {
-			c.take(req, arrival)
-			taken++
-			err = c.awaitRoom()
-		}
+	if err == nil {
+		err = c.takeTurn(frame)
 	}
-	c.rights.CountRequests(taken)
 	if c.answers.flush(); err != nil {
 		c.hangUp(err)
 	}
 	return err == nil && !isClosed(c.stopped)
 }
 
+// takeTurn takes the requests of a frame, and of those that are buffered behind it.
+func (c *goClient) takeTurn(frame []byte) (err error) {
+	req, taken, rounds := new(wire.Request), uint64(0), c.answers.rounds
+	c.arrival = clock.Now()
+	rounds.beginTurn()
+	c.refusing, c.passedOne = rounds.overloaded(clock.Now()), false
+	for err == nil && (len(frame) > 0 || c.conn.Buffered()) && !c.conn.Evicted() {
+		if len(frame) == 0 {
+			frame, err = c.conn.ReadFrame()
+		} else if frame, err = req.Decode(frame); err == nil {
+			c.take(req)
+			taken++
+			err = c.awaitRoom()
+		}
+	}
+	rounds.endTurn()
+	c.rights.CountRequests(taken)
+	return err
+}
+
+// awaitRoom gives up the client's turn while it waits.
 func (c *goClient) awaitRoom() error {
 	if c.conn.Backlog() <= clientBacklog {
 		return nil
 	}
+	c.answers.rounds.endTurn()
+	defer c.answers.rounds.beginTurn()
 	ctx, cancel := context.WithTimeout(context.Background(), clientStall)
 	defer cancel()
 	return c.conn.WaitBacklog(ctx, clientBacklog)
@@ -127,11 +150,11 @@ func (c *goClient) hangUp(err error) {
 }
 
 // take answers a request, or passes it on.
-func (c *goClient) take(req *wire.Request, arrival shard.Instant) {
+func (c *goClient) take(req *wire.Request) {
 	if req.Sent != (wire.Sent{}) {
 		c.sent = req.Sent
 	}
-	if told := c.reminder.For(c.level, c.sent, arrival); told != nil {
+	if told := c.reminder.For(c.level, c.sent, c.arrival); told != nil {
 		c.answers.add(&c.outbox, told)
 	}
 	out := wire.Response{Call: req.Call, Verb: req.Verb}
@@ -150,7 +173,7 @@ func (c *goClient) take(req *wire.Request, arrival shard.Instant) {
 	case !req.IsRead() && req.Verb != wire.Change && req.Verb != wire.Locate && req.Verb != wire.ReviseAfresh:
 		c.describe(req, &out)
 	default:
-		if bad = c.pass(req, arrival); bad == nil {
+		if bad = c.pass(req); bad == nil {
 			return
 		}
 		out.Refusal = *bad
@@ -169,28 +192,20 @@ func (c *goClient) outlook(id shard.ID) wire.Outlook {
 	return wire.Reached
 }
 
-// reviseAfresh keeps a gateway that was cut off during a restore from confirming homes which that has replaced.
-func (c *goClient) reviseAfresh(t ticket, have shard.LayoutVersion) {
-	out := wire.Response{Call: t.call, Verb: t.verb}
-	if _, failed := c.router.Homes(context.Background(), "", route.Plan{Timeout: untoldTimeout}); failed != nil {
-		out.Refusal = failed.Refusal
-	} else {
-		c.describe(&wire.Request{Verb: wire.Revise, Version: have}, &out)
-	}
-	c.places.free(t)
-	c.answers.add(&c.outbox, &out)
-	c.answers.flush()
-}
-
-// pass sends a request on, unless the client has no place for it. A write keeps its id, and any
+// pass sends a request on, unless the gateway is overloaded or the client has no place for it. A write keeps its id, and any
 // request its deadline, which is on the gateway's clock (W4).
-func (c *goClient) pass(req *wire.Request, arrival shard.Instant) *wire.Refusal {
+func (c *goClient) pass(req *wire.Request) *wire.Refusal {
+	if c.refusing && c.passedOne && !req.Verb.IsFeed() { // A feed that is refused only comes again.
+		c.metrics.shed.Inc()
+		return &route.GatewayBusy
+	}
+	c.passedOne = true
 	t := ticket{req.Call, req.Verb, req.Shard}
 	if full := c.places.take(t); full != nil {
 		return full
 	}
 	if req.Verb == wire.ReviseAfresh {
-		go c.reviseAfresh(t, req.Version)
+		c.askAfresh(question{t, req.Version})
 		return nil
 	}
 	plan := route.Plan{Timeout: route.MaxWriteTimeout, Session: c.session, Relayed: true}
@@ -198,13 +213,13 @@ func (c *goClient) pass(req *wire.Request, arrival shard.Instant) *wire.Refusal 
 		plan.Timeout = untoldTimeout
 	}
 	if req.IsRead() {
-		req.MaxAge = ageLeft(req.MaxAge, c.sent, arrival)
+		req.MaxAge = ageLeft(req.MaxAge, c.sent, c.arrival)
 	}
 	if len(req.Queries) > 0 && c.level >= shard.Level4 {
 		plan.Audience = route.Tell(c.outbox.conn, t.call)
 	}
 	p := sparePassed.Get().(*passed)
-	*p = passed{client: c, ticket: t, keys: keysOf(req), after: req.After, arrival: arrival}
+	*p = passed{client: c, ticket: t, keys: keysOf(req), after: req.After, arrival: c.arrival}
 	c.places.noteRouted(t.call, c.router.Submit(req, plan, p))
 	return nil
 }
@@ -262,7 +277,7 @@ func (s *goClients) describe(req *wire.Request, out *wire.Response) {
 		out.Clock, out.Wall = clock.Now(), s.door.TimeOfDay()
 	case wire.Describe:
 		out.Document, err = s.layouts.Encode(s.layout())
-	case wire.Revise:
+	case wire.Revise, wire.ReviseAfresh:
 		err = s.layouts.Revise(req.Version, s.layout().Version, out)
 	default:
 		out.Refusal = *errNotANode

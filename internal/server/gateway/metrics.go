@@ -27,6 +27,7 @@ type metrics struct {
 	reads, writes       prometheus.Counter
 	readTime, writeTime prometheus.Histogram
 	failures            *prometheus.CounterVec
+	shed                prometheus.Counter // The failures for overload.
 }
 
 func newMetrics() *metrics {
@@ -42,11 +43,12 @@ func newMetrics() *metrics {
 		writes:    f.NewCounter(prometheus.CounterOpts{Name: "writes_total", Help: "Keys in the writes that primaries have answered."}),
 		readTime:  histogram("read_duration_seconds", "From a read's first attempt until a node has served it."),
 		writeTime: histogram("write_duration_seconds", "From a write's first attempt until it has committed."),
-		failures:  f.NewCounterVec(prometheus.CounterOpts{Name: "failures_total", Help: "Requests to the nodes that failed for good, by the error's first word."}, []string{"word"}),
+		failures:  f.NewCounterVec(prometheus.CounterOpts{Name: "failures_total", Help: "Requests that failed for good, by the error's first word."}, []string{"word"}),
 	}
 	for _, code := range []wire.Code{wire.Stale, wire.Behind, wire.Unavailable, wire.Overloaded, wire.Unknown} {
 		m.failures.WithLabelValues(code.String()) // So that a rate sees the first.
 	}
+	m.shed = m.failures.WithLabelValues(wire.Overloaded.String())
 	return m
 }
 

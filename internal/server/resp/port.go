@@ -147,7 +147,7 @@ func (s *Server) admit(socket net.Conn, from *port) (rejecting bool) {
 	case len(s.conns) >= s.opts.MaxConnections && !s.strangers.Dismiss():
 		s.rejected++
 		from.pace.Wasted()
-		s.serving.Go(func() { s.reject(socket) })
+		s.serving.Go(func() { s.reject(socket, from) })
 		return true
 	default:
 		s.accepted++
@@ -171,11 +171,15 @@ func (s *Server) admit(socket net.Conn, from *port) (rejecting bool) {
 	return false
 }
 
-func (s *Server) reject(socket net.Conn) {
+func (s *Server) reject(socket net.Conn, from *port) {
 	defer s.undecided.Release(1)
+	_ = socket.SetDeadline(time.Now().Add(lingerTime))
+	if from.secure && link.TurnAwayEarly(socket) {
+		_ = socket.Close() // It has been told.
+		return
+	}
 	var o output
 	o.refusal(wire.Refuse(wire.Overloaded, "max number of clients reached: %d", s.opts.MaxConnections))
-	_ = socket.SetDeadline(time.Now().Add(lingerTime))
 	_, _ = socket.Write(o.Buf) // The client is turned away whether it hears why or not.
 	briefLinger.hangUp(socket)
 }
