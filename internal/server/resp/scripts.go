@@ -16,11 +16,6 @@ import (
 // scriptsShare is the part of the memory for sources.
 const scriptsShare = 32
 
-// scriptStore is what a server's connections share of them.
-type scriptStore struct {
-	sources *script.Cache[[]byte] // By their digests.
-}
-
 // scriptForm is one of the four commands that run a script.
 type scriptForm struct{ byDigest, readOnly bool }
 
@@ -53,9 +48,8 @@ const errNoScript = "NOSCRIPT No matching script. Please use EVAL."
 func failing(text string) step { return step{reply: func(o *output, _ *result) { o.Failure(text) }} }
 
 func (f scriptForm) plan(c *conn, a args) (step, *wire.Refusal) {
-	known := &c.server.scripts
 	if f.byDigest {
-		source, found := known.find(a[1])
+		source, found := c.findScript(a[1])
 		if !found {
 			return failing(errNoScript), nil
 		}
@@ -73,7 +67,7 @@ func (f scriptForm) plan(c *conn, a args) (step, *wire.Refusal) {
 		return step{}, bad
 	}
 	if !f.byDigest {
-		known.add(a[1])
+		c.server.scripts.Add(c.scriptOwner(), a[1])
 	}
 	s := c.commandStep(call)
 	s.reply = c.server.replyScript
@@ -116,32 +110,27 @@ func (s *step) moveTo(key []byte) {
 	}
 }
 
-func (s *scriptStore) find(name []byte) (source []byte, found bool) {
+// scriptOwner keeps each token's scripts from all others. A source may hold secrets, and its digest is no secret.
+func (c *conn) scriptOwner() script.Owner { return script.Owner(c.login.token) }
+
+func (c *conn) findScript(name []byte) (source []byte, found bool) {
 	var digest script.Digest
 	if len(name) != len(digest) {
 		return nil, false
 	}
-	return s.sources.Get(command.AppendLower(digest[:0], name))
-}
-
-func (s *scriptStore) add(source []byte) script.Digest {
-	digest := script.DigestOf(source)
-	if _, known := s.sources.Get(digest[:]); !known {
-		s.sources.Put(digest[:], append([]byte{}, source...), len(source))
-	}
-	return digest
+	command.AppendLower(digest[:0], name)
+	return c.server.scripts.Find(c.scriptOwner(), digest)
 }
 
 // planScriptCommand is SCRIPT. It takes effect at once, so an EVALSHA behind it in a pipeline or a transaction finds what it has loaded.
 func planScriptCommand(c *conn, a args) (step, *wire.Refusal) {
-	known := &c.server.scripts
 	switch sub := keyword(a[1]); {
 	case sub == "load" && len(a) == 3:
 		return c.loadScript(a[2])
 	case sub == "exists" && len(a) > 2:
 		found := make([]int64, len(a)-2)
 		for i, name := range a[2:] {
-			if _, is := known.find(name); is {
+			if _, is := c.findScript(name); is {
 				found[i] = 1
 			}
 		}
@@ -152,7 +141,7 @@ func planScriptCommand(c *conn, a args) (step, *wire.Refusal) {
 			}
 		}}, nil
 	case sub == "show" && len(a) == 3:
-		if source, found := known.find(a[2]); found {
+		if source, found := c.findScript(a[2]); found {
 			return step{reply: func(o *output, _ *result) { o.Bulk(source) }}, nil
 		}
 		return failing(errNoScript), nil
@@ -160,8 +149,11 @@ func planScriptCommand(c *conn, a args) (step, *wire.Refusal) {
 		return step{}, invalid("SCRIPT FLUSH only support SYNC|ASYNC option")
 	case sub == "flush" && c.login.access < auth.ReadWrite:
 		return step{}, errAccess(c.login.access, "script flush")
+	case sub == "flush" && c.login.access == auth.Admin:
+		c.server.scripts.FlushAll()
+		return step{reply: replyOK}, nil
 	case sub == "flush":
-		known.sources.Clear()
+		c.server.scripts.Flush(c.scriptOwner())
 		return step{reply: replyOK}, nil
 	case sub == "kill" && len(a) == 2: // A script ends by itself, within its budget.
 		return failing("NOTBUSY No scripts in execution right now."), nil
@@ -173,13 +165,13 @@ func (c *conn) loadScript(source []byte) (step, *wire.Refusal) {
 	if len(source) > command.MaxScriptBytes {
 		return step{}, command.ErrScriptSize(len(source))
 	}
-	known, problem := &c.server.scripts, ""
+	var problem string
 	c.pause()
 	c.await(func() { problem = script.Check(source) })
 	if problem != "" {
 		return failing(problem), nil
 	}
-	digest := known.add(source)
+	digest := c.server.scripts.Add(c.scriptOwner(), source)
 	return step{reply: func(o *output, _ *result) { o.Bulk(digest[:]) }}, nil
 }
 

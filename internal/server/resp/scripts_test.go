@@ -117,6 +117,36 @@ func TestAReadOnlyTokenRunsScriptsAsReads(t *testing.T) {
 		SCRIPT FLUSH                                   => -NOPERM ...`)
 }
 
+func TestEachTokenHasItsOwnLoadedScripts(t *testing.T) {
+	_, addr := newFake().serve(t, Options{
+		Level: func() shard.Level { return shard.Level5 },
+		Authorize: func(token string) *auth.Rights {
+			if token == "admin" {
+				return auth.Admin.Rights()
+			}
+			return auth.ReadWrite.Rights()
+		},
+	})
+	dial(t, addr).play(strings.ReplaceAll(`
+		AUTH one               => +OK
+		SCRIPT LOAD "return 1" => '@'
+		AUTH other             => +OK
+		SCRIPT EXISTS @        => [:0]
+		SCRIPT SHOW @          => -NOSCRIPT ...
+		EVALSHA @ 0            => -NOSCRIPT ...
+		SCRIPT FLUSH           => +OK
+		AUTH one               => +OK
+		EVALSHA @ 0            => :1
+		SCRIPT FLUSH           => +OK
+		SCRIPT EXISTS @        => [:0]
+		EVAL "return 1" 0      => :1
+		SCRIPT EXISTS @        => [:1]
+		AUTH admin             => +OK
+		SCRIPT FLUSH           => +OK
+		AUTH one               => +OK
+		SCRIPT EXISTS @        => [:0]`, "@", "e0e1f9fabfc9d4800c877a703b823ac0578ff8db"))
+}
+
 func TestScriptsWaitForTheLevel(t *testing.T) {
 	newFake().connect(t).play(`EVAL "return 1" 0 => -ERR 'eval' needs feature level 5...`)
 }

@@ -2,12 +2,12 @@ package script
 
 import "sync"
 
-// Cache keeps the values that were used last, up to some number of bytes. It is safe for concurrent use.
-type Cache[V any] struct {
-	mu           sync.Mutex
-	newer, older map[string]cached[V] // The older are dropped together.
-	newerBytes   int
-	mostBytes    int
+// cache keeps the values that were used last, up to some number of bytes. It is safe for concurrent use.
+type cache[V any] struct {
+	mu                     sync.Mutex
+	newer, older           map[string]cached[V] // The older are dropped together.
+	newerBytes, olderBytes int
+	mostBytes              int
 }
 
 type cached[V any] struct {
@@ -15,11 +15,10 @@ type cached[V any] struct {
 	bytes int
 }
 
-// NewCache returns an empty one.
-func NewCache[V any](bytes int) *Cache[V] { return &Cache[V]{mostBytes: bytes} }
+func newCache[V any](bytes int) *cache[V] { return &cache[V]{mostBytes: bytes} }
 
-// Get returns the value of a key.
-func (c *Cache[V]) Get(key []byte) (_ V, found bool) {
+// get returns the value of a key.
+func (c *cache[V]) get(key []byte) (_ V, found bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	entry, found := c.newer[string(key)]
@@ -27,30 +26,45 @@ func (c *Cache[V]) Get(key []byte) (_ V, found bool) {
 		return entry.value, true
 	}
 	if entry, found = c.older[string(key)]; found {
+		delete(c.older, string(key))
+		c.olderBytes -= entry.bytes
 		c.add(key, entry)
 	}
 	return entry.value, found
 }
 
-// Put adds a value that takes some bytes.
-func (c *Cache[V]) Put(key []byte, value V, bytes int) {
+// put adds a value that takes some bytes.
+func (c *cache[V]) put(key []byte, value V, bytes int) {
 	const entryBytes = 128
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.add(key, cached[V]{value, bytes + len(key) + entryBytes})
 }
 
-func (c *Cache[V]) add(key []byte, entry cached[V]) {
-	if c.newer == nil || c.newerBytes+entry.bytes > c.mostBytes/2 {
-		c.older, c.newer, c.newerBytes = c.newer, map[string]cached[V]{}, 0
+func (c *cache[V]) add(key []byte, entry cached[V]) {
+	if c.newerBytes+entry.bytes > c.mostBytes/2 {
+		c.dropOlder()
+	}
+	if c.newer == nil {
+		c.newer = map[string]cached[V]{}
 	}
 	c.newer[string(key)] = entry
 	c.newerBytes += entry.bytes
 }
 
-// Clear drops everything.
-func (c *Cache[V]) Clear() {
+func (c *cache[V]) dropOlder() {
+	c.older, c.olderBytes, c.newer, c.newerBytes = c.newer, c.newerBytes, nil, 0
+}
+
+// age drops the values that have not been used since the last such drop.
+func (c *cache[V]) age() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.newer, c.older = nil, nil
+	c.dropOlder()
+}
+
+func (c *cache[V]) bytes() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.newerBytes + c.olderBytes
 }

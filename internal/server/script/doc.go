@@ -19,6 +19,7 @@
 //   - The clock of TIME has milliseconds. Within one, the scripts of a node get microseconds that count upward, so no
 //     two see the same time.
 //   - A constant -0 keeps its sign, and the last digit of math.exp, math.sin and the like may differ.
+//   - A count or a place beyond 32 bits, as in math.random(2^40), does not wrap around.
 //   - An error may name another line of its statement, or no variable where Lua names one. The table of a command's
 //     error has only the field err.
 //   - A script may nest 20,000 calls as far as its memory goes, 200 of pcall or of handlers, and 100 metatables in a chain.

@@ -15,13 +15,13 @@ type Interpreter struct {
 	OnBug func(error)
 
 	scriptBytes int
-	programs    *Cache[*program]
+	programs    *cache[*program]
 	lastMoment  atomic.Int64 // In microseconds.
 }
 
 // New returns an interpreter in which one script may allocate scriptBytes, and compiled ones take cacheBytes.
 func New(scriptBytes, cacheBytes int) *Interpreter {
-	return &Interpreter{scriptBytes: scriptBytes, programs: NewCache[*program](cacheBytes)}
+	return &Interpreter{scriptBytes: scriptBytes, programs: newCache[*program](cacheBytes)}
 }
 
 // Run implements command.Interpreter.
@@ -34,12 +34,14 @@ func (in *Interpreter) Run(request *command.Script) {
 			}
 		}
 	}()
-	p, cached := in.programs.Get(request.Source)
+	p, cached := in.programs.get(request.Source)
 	if !cached {
 		if p = compile(request.Source, request); p == nil {
 			return
 		}
-		in.programs.Put(request.Source, p, p.bytes())
+		if p.bytes() <= in.programs.mostBytes {
+			in.programs.put(request.Source, p, p.bytes())
+		}
 	}
 	if p.problem != "" {
 		request.Reply.Failure(p.problem)

@@ -46,7 +46,7 @@ type list struct {
 }
 
 func (l *list) push(m *Machine) {
-	m.owed += Steps(len(l.singles))
+	m.owed += Steps(len(l.singles) / 2)
 	for _, e := range l.singles {
 		value := e.evaluate(m)
 		m.stack = append(m.stack, value)
