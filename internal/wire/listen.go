@@ -98,6 +98,9 @@ type Interest struct {
 	Prefixes  [][]byte   // Names that start with one are wanted too. Each request has them all.
 	// Until, if it is not zero, ends the wait once the node has looked as far as that.
 	Until shard.Position
+
+	// Token names the one that the request came with. It is not sent, but set by the server that admits the request.
+	Token string
 }
 
 // IsWide reports that the request may be sent names of any tag.

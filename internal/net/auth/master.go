@@ -226,6 +226,7 @@ func (m Master) writeTokens(grants []Grant) error {
 
 // AddToken makes a token, in the folder that Client returns.
 func (m Master) AddToken(name string, access Access, terms Terms) error {
+	terms.OwnIDs = terms.Within != nil
 	if err := terms.check(access); err != nil {
 		return err
 	}

@@ -11,8 +11,8 @@ import (
 // This file judges the requests of the Go client's protocol, at nodes and gateways alike. The server that a client talks to is
 // the only one that knows its token, so it does this before it passes anything on.
 
-// Admit returns why a client may not make a request now, or nil. It binds the request's scripts to the token's confinement, and
-// takes its writes from the quota. A feed's answer must also pass through Within.Narrow.
+// Admit returns why a client may not make a request now, or nil. It binds the request's scripts to the token's confinement, puts
+// its ids under the token, and takes its writes from the quota. A feed's answer must also pass through Within.Narrow.
 func (r *Rights) Admit(req *wire.Request) *wire.Refusal {
 	denial := r.Denial(req)
 	if denial == nil && r.Within != nil {
@@ -23,10 +23,14 @@ func (r *Rights) Admit(req *wire.Request) *wire.Refusal {
 		return denial
 	}
 	if req.Verb != wire.Change {
+		if req.Verb.Listens() || req.Verb == wire.CountListeners {
+			req.Interest.Token = r.Name
+		}
 		return nil
 	}
+	r.ownRequestIDs(&req.Write)
 	req.Write.Modest = r.IsModest() || req.Write.Modest && r.Name == gatewayToken // Only a gateway speaks for other tokens.
-	_, excess := r.Spend(len(req.Write.Ops), 0)
+	_, excess := r.Spend(command.KeysWritten(&req.Write), 0)
 	return excess
 }
 

@@ -23,6 +23,9 @@ type Terms struct {
 	Within          *shard.Confinement `json:"within,omitempty"`
 	Feeds           Feeds              `json:"feeds,omitempty"`
 	WritesPerSecond int                `json:"writes_per_second,omitempty"` // At each server. Zero sets no limit.
+	// OwnIDs gives a confined token request ids of its own. Only those that release f1b2a065 made lack it. It cannot
+	// change while a token lasts, since a write that was repeated across the change would apply twice.
+	OwnIDs bool `json:"own_ids,omitempty"`
 }
 
 // restrict reports that the terms take something from a token.
@@ -40,6 +43,8 @@ func (t Terms) check(access Access) error {
 		return errors.New("the writes a second cannot be negative")
 	case t.WritesPerSecond > 0 && access < ReadWrite:
 		return errors.New("a limit on writes needs a token that is read-write")
+	case c == nil && t.OwnIDs:
+		return errors.New("only a confined token has request ids of its own")
 	case c == nil:
 	case c.Database >= shard.Databases:
 		return fmt.Errorf("the databases are numbered from 0 to %d", shard.Databases-1)
@@ -58,6 +63,9 @@ func (t Terms) String() string {
 	var parts []string
 	if t.Within != nil {
 		parts = append(parts, "only "+t.Within.String())
+	}
+	if t.Within != nil && !t.OwnIDs {
+		parts = append(parts, "shares request ids, so replace it")
 	}
 	if t.Feeds != TagFeeds {
 		parts = append(parts, map[Feeds]string{NoFeeds: "no feeds", AllFeeds: "feeds"}[t.Feeds])

@@ -55,6 +55,25 @@ func TestAnOlderReleaseDoesNotKnowATokenThatItCouldNotRestrict(t *testing.T) {
 	}
 }
 
+func TestReleaseF1b2a065PassesOverATokenWithRequestIDsOfItsOwn(t *testing.T) {
+	within := &shard.Confinement{Database: 1}
+	grants := []Grant{{"old", ReadWrite, Terms{Within: within}, hashOf("1")}, {"new", ReadWrite, Terms{Within: within, OwnIDs: true}, hashOf("2")}}
+	list := string(formatTokens(grants))
+	for line := range strings.Lines(list) {
+		// That release reads the terms behind this mark, and refuses the whole list for one that it does not know.
+		if read := strings.HasPrefix(line, "#+ ") || !strings.HasPrefix(line, "#"); read != strings.Contains(line, " old ") {
+			t.Errorf("whether it reads %q: %v", line, read)
+		}
+	}
+	if got, err := parseTokens(list); err != nil || !reflect.DeepEqual(got, grants) {
+		t.Errorf("this release reads %+v, %v", got, err)
+	}
+	id := shard.NameRequest([]byte("order-1"))
+	if old := (&Rights{Terms: grants[0].Terms}).RequestID(id); old != id {
+		t.Error("a write of the old token that is repeated at an upgraded server would apply twice")
+	}
+}
+
 func TestAQuotaHoldsATokenToItsRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		rights := rightsOf([]Grant{{"app", ReadWrite, Terms{WritesPerSecond: 100}, hashOf("1")}}, nil)[hashOf("1")]

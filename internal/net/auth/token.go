@@ -91,7 +91,9 @@ func rightsOf(grants []Grant, earlier map[tokenHash]*Rights) map[tokenHash]*Righ
 //
 // in which they are JSON. Release 6e8a7280 takes that for a comment, so it does not know the token, and still adopts the
 // rest of the list. If the terms only add rights, a plain line comes first, which gives that release the others.
-const termsMark = "#+"
+//
+// A token with OwnIDs has another mark, which release f1b2a065 takes for a comment in the same way.
+const termsMark, ownIDsMark = "#+", "#++"
 
 // hashesHeading also keeps a list with no tokens apart from a file in mid-copy.
 const hashesHeading = "# name, access, SHA-256 of the token\n"
@@ -102,7 +104,12 @@ var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 // parseTokens never quotes the text, which may hold a token by mistake.
 func parseTokens(text string) (grants []Grant, err error) {
 	for i, line := range strings.Split(lineEnds.Replace(text), "\n") {
-		line, hasTerms := strings.CutPrefix(strings.TrimSpace(line), termsMark+" ")
+		line = strings.TrimSpace(line)
+		mark, rest, _ := strings.Cut(line, " ")
+		hasTerms := rest != "" && (mark == termsMark || mark == ownIDsMark)
+		if hasTerms {
+			line = rest
+		}
 		if line == "" || !hasTerms && strings.HasPrefix(line, "#") {
 			continue
 		}
@@ -158,7 +165,11 @@ func formatTokens(grants []Grant) []byte {
 		}
 		if g.Terms != (Terms{}) {
 			terms, _ := json.Marshal(g.Terms) // They have only strings and numbers.
-			text = fmt.Appendf(text, "%s %s %s %x %s\n", termsMark, g.Name, g.Access, g.hash, terms)
+			mark := termsMark
+			if g.OwnIDs {
+				mark = ownIDsMark
+			}
+			text = fmt.Appendf(text, "%s %s %s %x %s\n", mark, g.Name, g.Access, g.hash, terms)
 		}
 	}
 	return text

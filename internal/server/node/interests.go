@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -28,8 +29,10 @@ type interests struct {
 	room  int                      // In bytes.
 }
 
+// listenerOf has the token, so that no client can change or use the channels of another's listener.
 type listenerOf struct {
 	shard shard.ID
+	token string
 	id    wire.ListenerID
 }
 
@@ -49,7 +52,7 @@ type audience struct{ plain, sharded int32 }
 func (all *interests) take(id shard.ID, asked *wire.Interest, now shard.Instant) (*interest, *wire.Refusal) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	key := listenerOf{id, asked.Listener}
+	key := listenerOf{id, asked.Token, asked.Listener}
 	in, known := all.known[key]
 	growth := len(asked.Add) * channelBytes
 	if !known {
@@ -103,8 +106,8 @@ func (in *interest) isAt(version wire.InterestVersion) bool {
 	return in.version == version
 }
 
-// count answers a wire.CountListeners.
-func (all *interests) count(id shard.ID, hashes []shard.ChannelHash, now shard.Instant) []wire.Listener {
+// count answers a wire.CountListeners. The asker finds its own listener by its id, and no other token's can pass for that.
+func (all *interests) count(id shard.ID, asked *wire.Interest, now shard.Instant) []wire.Listener {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	listeners := []wire.Listener{}
@@ -113,7 +116,10 @@ func (all *interests) count(id shard.ID, hashes []shard.ChannelHash, now shard.I
 			continue
 		}
 		l := wire.Listener{ID: key.id, Version: in.version}
-		for i, hash := range hashes {
+		if key.token != asked.Token {
+			l.ID = auth.ListenerOf(key.token, key.id)
+		}
+		for i, hash := range asked.Add {
 			if found, listens := in.channels[hash]; listens {
 				l.Audiences = append(l.Audiences, make([]wire.Audience, i-len(l.Audiences))...)
 				l.Audiences = append(l.Audiences, wire.Audience{Plain: int(found.plain), Sharded: int(found.sharded)})

@@ -80,6 +80,9 @@ func (c *client) readLater(inFrame *wire.Request, arrival shard.Instant, long bo
 	}
 	req := new(wire.Request)
 	_, _ = req.Decode(inFrame.Append(make([]byte, 0, bytes)))
+	if req.Verb.Listens() {
+		req.Interest.Token = inFrame.Interest.Token
+	}
 	z := &sleeper{wait: newWait(req, arrival), room: &c.readRoom, bytes: bytes, long: long}
 	if req.Verb.IsFeed() {
 		z.room = &c.watchRoom

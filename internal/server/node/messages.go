@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/cascade-kv/cascade/internal/net/pubsub"
 	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -83,7 +84,25 @@ func (r *reads) turnMessages(w *wait, last shard.Position) ([]shard.Entry, *wire
 			kept = append(kept, e.Part(wanted))
 		}
 	}
+	if len(kept) > 0 && r.isTooOld(w.req, kept[0]) {
+		return nil, errOldNews
+	}
 	return kept, refusal
+}
+
+// oldestMessage outlasts any subscriber's patience.
+const oldestMessage = 2 * pubsub.Patience
+
+var errOldNews = wire.Refuse(wire.Trimmed, "a listener is told only what has happened lately")
+
+// isTooOld keeps listening, which any token may do, from reading the log as a feed does. A prefix shows the names of keys
+// that may since have been deleted, so it reaches back no further than a read does. A cache that is further behind is dropped.
+func (r *reads) isTooOld(req *wire.Request, e shard.Entry) bool {
+	oldest := oldestMessage
+	if req.Verb == wire.ListenChanges && len(req.Interest.Prefixes) > 0 {
+		oldest = shard.MaxAge
+	}
+	return e.Date() < r.node.engine.time.span().Earliest-shard.WallTime(oldest.Milliseconds())
 }
 
 func (in *interest) appendMessages(wanted []shard.Effect, messages iter.Seq[shard.Message], prefixes [][]byte) []shard.Effect {

@@ -48,7 +48,7 @@ func (n *node) describe(req *wire.Request, awaitTurn func()) *wire.Response {
 	case wire.AdoptHomes:
 		out.Document, err = n.adoptHomes(req)
 	case wire.CountListeners:
-		out.Document, err = json.Marshal(n.reads.interests.count(req.Shard, req.Interest.Add, clock.Now()))
+		out.Document, err = json.Marshal(n.reads.interests.count(req.Shard, req.Interest, clock.Now()))
 	case wire.Examine:
 		out.Document, err = json.Marshal(n.examine(req.Shard))
 	case wire.Measure:

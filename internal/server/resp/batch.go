@@ -109,7 +109,7 @@ func (c *conn) startWrite(p *batchParser, reply func(*output, *result)) {
 		c.fail(p.bad)
 		return
 	}
-	c.enqueue(&job{kind: ownEntry, shard: id, id: p.write.ID, step: s})
+	c.enqueue(&job{kind: ownEntry, shard: id, id: c.login.rights.RequestID(p.write.ID), step: s})
 }
 
 // csWrite starts a command that has one op.

@@ -113,12 +113,7 @@ const quotaPatience = time.Second
 func (c *conn) spendQuota(p *ticket) bool {
 	writes := 0
 	for _, j := range p.jobs {
-		writes += j.step.furtherWrites
-		for i := range j.step.ops {
-			if kind := j.step.ops[i].Kind; kind != shard.OpCheck && kind != shard.OpRead {
-				writes++
-			}
-		}
+		writes += command.KeysWritten(&shard.Write{Ops: j.step.ops, Repeat: j.id != shard.RequestID{}})
 	}
 	if writes == 0 {
 		return true

@@ -33,10 +33,9 @@ func (c *conn) startAtOnce(cmd *handler, all keyList) {
 
 // deleteAtOnce has the engine run DELs in one write, since that could not have an op for each key.
 func (c *conn) deleteAtOnce(keys args) {
-	s := step{planned: command.ReplySum, furtherWrites: len(keys)}
+	s := step{planned: command.ReplySum}
 	for some := range slices.Chunk(keys, shard.MaxCommandWords) { // An op's first key makes room for the name.
 		s.ops = append(s.ops, command.Call{Command: commands["del"].onKeys, Keys: some}.Op(shard.RESP2))
-		s.furtherWrites--
 	}
 	if s.writeBytes() > shard.MaxBatchBytes {
 		c.fail(errNotAtOnce)

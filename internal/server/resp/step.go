@@ -21,8 +21,6 @@ type step struct {
 	anywhere bool
 	// sourceBytes is the size of a script that the client has named by its digest.
 	sourceBytes int
-	// furtherWrites is how many keys count against a quota, beyond one for each op.
-	furtherWrites int
 
 	// These come from a command.Plan. If planned is set, it takes the place of reply.
 	planned     func(*command.Writer, command.Found)
