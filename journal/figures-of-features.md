@@ -169,7 +169,7 @@ No request failed, no answer was wrong, and no snapshot was sent. The journal ha
 [One group on 24 busy machines](../docs/scale.md#one-group-on-24-machines) ran under 2,000 clients, through pauses and losses of power. In three runs, six recorders made 1.4 million operations, and every check of safety passed.
 **After a loss of all power, the last shard missed the 10 s of P5 by up to 2 s.** Single sessions of the recorders went up to 45 s without a write then, which is not explained.
 
-[At full size](../docs/scale.md#full-size) every check of safety passed too, but **some groups broke the 10 s of P5.** That happened after a power loss, in cuts of a region, and with no fault where a primary's machine was full.
+[At full size](full-size.md) every check of safety passed too, but **some groups broke the 10 s of P5.** That happened after a power loss, in cuts of a region, and with no fault where a primary's machine was full.
 
 An earlier build also broke it when one sync set lost power, and when two members lost their disks. [Those two faults](checks-of-earlier-builds.md#on-separate-machines-under-a-crowd) have since run only on one machine.
 

@@ -45,7 +45,7 @@ Those 30 servers and 12 generators served all of the peak for 24 s, with a read 
 
 ## The run
 
-Build `b3900276` ran on 500 machines and 2,020 cores, for 620 s at the peak. [The manual](../docs/scale.md#full-size) has the figures. It cost 772 core-hours, with a shorter run at half the peak.
+Build `b3900276` ran on 500 machines and 2,020 cores, for 620 s at the peak. [Its figures](#its-figures) are below. It cost 772 core-hours, with a shorter run at half the peak.
 
 **The generators fell short again.** The hosts took 12% of the servers' time and 10% of the generators', and over half on some machines. 90 of the 282 generators were over a second late at p99, and one ended five minutes behind.
 A late generator's reads count as unserved, so the whole run served 86% in calm. I give the figures of the 166 that stayed within 250 ms beside it. That choice flatters, since a slow cluster can also make a generator late.
