@@ -55,10 +55,15 @@ type Intake struct {
 	rise  Rate
 	rises int // Since the last cut.
 
-	taken   int  // Operations in this period.
-	recent  Rate // Over about two periods.
-	usual   Rate
-	learned time.Duration // For how long the followers have kept up with no limit.
+	taken  int  // Operations in this period.
+	recent Rate // Over about two periods.
+	usual  Rate
+	// unlearned is what earlier periods had beyond mostUsualStep. It counts in later ones, so a load that comes in bursts is learned whole.
+	unlearned Rate
+	// usedSince is the operations since usedAt, and limitThen the limit at that time or at a later cut.
+	usedSince int
+	limitThen Rate
+	learned   time.Duration // For how long the followers have kept up with no limit.
 
 	proofAge      time.Duration // The primary's own, at worst in this period.
 	usualProofAge time.Duration
@@ -78,7 +83,7 @@ type Intake struct {
 func (i *Intake) Limit() Rate { return i.limit }
 
 // Took counts the operations of a write.
-func (i *Intake) Took(ops int) { i.taken += ops }
+func (i *Intake) Took(ops int) { i.taken, i.usedSince = i.taken+ops, i.usedSince+ops }
 
 // TookOver notes that the node leads another shard, so its usual load is no longer known.
 func (i *Intake) TookOver() {
@@ -121,12 +126,10 @@ func (i *Intake) Review(followers Followers, now shard.Instant) {
 		if !excused && !followers.many(followers.Late) {
 			i.keptUp(rate, now)
 		} else if i.recent >= i.limit*usedShare {
-			i.usedAt = now
+			i.noteUse(now)
 		}
 	}
-	if i.limit > 0 && now.Sub(i.usedAt) > unusedLimit {
-		i.limit = 0
-	}
+	i.endIfUnused(now)
 	if excused || !followers.many(followers.Late) {
 		i.lateSince = 0
 		return
@@ -135,6 +138,20 @@ func (i *Intake) Review(followers Followers, now shard.Instant) {
 	if followers.many(followers.Losing) && i.latenessLasts(now) && i.mayCut(now) {
 		i.cut(now)
 	}
+}
+
+func (i *Intake) noteUse(now shard.Instant) { i.usedAt, i.usedSince, i.limitThen = now, 0, i.limit }
+
+// endIfUnused ends a limit that the load has not filled for unusedLimit. A burst fills any limit for a moment, so only the sum counts.
+func (i *Intake) endIfUnused(now shard.Instant) {
+	lasted := now.Sub(i.usedAt)
+	if lasted <= unusedLimit {
+		return
+	}
+	if Rate(float64(i.usedSince)/lasted.Seconds()) < i.limitThen*filledShare {
+		i.limit = 0
+	}
+	i.noteUse(now)
 }
 
 // latenessLasts reports that no short stop explains the followers' lag, be it their own or a member's.
@@ -155,7 +172,6 @@ func (i *Intake) keptUp(rate Rate, now shard.Instant) {
 	if i.recent < i.limit*filledShare {
 		return
 	}
-	i.usedAt = now
 	if i.limit < i.borne {
 		i.limit *= 1 + quickRise
 	} else {
@@ -167,7 +183,9 @@ func (i *Intake) keptUp(rate Rate, now shard.Instant) {
 // learn averages the usual load.
 func (i *Intake) learn(rate Rate) {
 	if i.learned >= leastLearned {
-		rate = min(rate, mostUsualStep*i.usual+leastRate)
+		most, all := mostUsualStep*i.usual+leastRate, rate+i.unlearned
+		rate = min(all, most)
+		i.unlearned = min(all-rate, most*Rate(usualOver/intakePeriod))
 	}
 	i.learned += intakePeriod
 	i.usual += (rate - i.usual) * Rate(intakePeriod) / Rate(min(i.learned, usualOver))
@@ -186,10 +204,11 @@ func (i *Intake) cut(now shard.Instant) {
 	kept := min(i.recent, i.limit) * keptByCut
 	if i.limit == 0 {
 		kept = i.recent * keptByFirstCut
-		i.borne, i.rise, i.limitedFrom, i.usedAt = 0, firstRise, now, now
+		i.borne, i.rise, i.limitedFrom, i.unlearned = 0, firstRise, now, 0
+		i.noteUse(now)
 	} else if i.freshAt > i.cutAt {
 		i.borne, i.rise = kept, max(i.rise/2, leastRise)
 	}
 	i.limit = max(kept, i.usual*usualRoom, leastRate)
-	i.cutAt, i.rises = now, 0
+	i.cutAt, i.rises, i.limitThen = now, 0, i.limit
 }

@@ -235,3 +235,29 @@ func TestShortStopsBeginNoLimit(t *testing.T) {
 		}
 	}
 }
+
+// The same load comes in one period of eight, before, during and after the followers' trouble.
+func TestALoadThatComesInBurstsIsUsualToo(t *testing.T) {
+	const burst, gap = 12_000, 2 * time.Second
+	var intake Intake
+	now := shard.Instant(time.Hour)
+	run := func(lasts time.Duration, late uint32) (least Rate) {
+		for end := now.Add(lasts); now < end; now = now.Add(50 * ms) {
+			if time.Duration(now)%gap == 0 {
+				intake.Took(burst)
+			}
+			intake.Review(Followers{allFollowers, wire.LateFollowers{Late: late, Losing: late}}, now)
+			if limit := intake.Limit(); limit > 0 && (least == 0 || limit < least) {
+				least = limit
+			}
+		}
+		return least
+	}
+	run(2*time.Minute, 0)
+	if least := run(6*time.Second, allFollowers/3); least < Rate(burst/gap.Seconds()) {
+		t.Errorf("the limit fell to %.0f", least)
+	}
+	if run(3*unusedLimit, 0); intake.Limit() != 0 {
+		t.Errorf("the limit is still %.0f", intake.Limit())
+	}
+}

@@ -75,6 +75,7 @@ const (
 	usualOver    = 20 * time.Second
 
 	// A Schedule saves up the turns of savedTurns, since writes come in bunches. None waits for more than longestTurnWait.
+	// That is well under the second that an attempt at a Redis write has (W4), or it would wait only to be refused as overdue.
 	savedTurns      = 100 * time.Millisecond
-	longestTurnWait = time.Second
+	longestTurnWait = 600 * time.Millisecond
 )
