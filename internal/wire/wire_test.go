@@ -109,7 +109,7 @@ func TestACutMessageIsMalformed(t *testing.T) {
 
 func everyRequest() []Request {
 	all := filled[Request]()
-	all.Write.StartBy = 0 // It is not sent.
+	all.Write.StartBy, all.Interest.Token = 0, "" // They are not sent.
 	for i := range all.Interest.Audiences {
 		all.Interest.Audiences[i].Patterns = 0 // Nor is this.
 	}

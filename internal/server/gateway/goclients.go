@@ -215,6 +215,9 @@ func (c *goClient) pass(req *wire.Request) *wire.Refusal {
 	if req.IsRead() {
 		req.MaxAge = ageLeft(req.MaxAge, c.sent, c.arrival)
 	}
+	if req.Verb.Listens() { // The node sees only the gateway's token.
+		req.Interest.Listener = auth.ListenerOf(c.rights.Name, req.Interest.Listener)
+	}
 	if len(req.Queries) > 0 && c.level >= shard.Level4 {
 		plan.Audience = route.Tell(c.outbox.conn, t.call)
 	}
