@@ -179,14 +179,6 @@ func TestNodesThatShareProcessorsAreJudgedTogether(t *testing.T) {
 	}
 }
 
-func TestNoHostIsMarkedBelowLevel5(t *testing.T) {
-	g := newGauged(t)
-	g.layout.Level = shard.Level4
-	if g.pass(time.Minute, only("h0", starvedUse, usualUse)); len(g.layout.ContendedHosts) > 0 {
-		t.Errorf("the marks are %v", g.layout.ContendedHosts)
-	}
-}
-
 func TestGroupsThatShareHostsDoNotAllFleeToTheEmptiest(t *testing.T) {
 	const groups, hosts = 47, 24
 	m := newModel(t, Spec{Shards: groups, Followers: hosts - shard.FullSet}, zoned(groups*hosts, hosts, 1, 0))

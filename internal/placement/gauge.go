@@ -89,9 +89,6 @@ func (g *Gauge) Doubts(node shard.NodeID) bool { return g.doubtful[node] }
 
 // Review takes the newest use of each node that answers, and the time since the last review. It returns the hosts to mark.
 func (g *Gauge) Review(l *Layout, uses map[shard.NodeID]ProcessorUse, elapsed time.Duration) map[string]bool {
-	if l.Level < shard.Level5 {
-		return nil
-	}
 	g.now += elapsed
 	g.measure(l, uses)
 	usual := g.follow(l, uses, elapsed)

@@ -13,7 +13,7 @@ import (
 type Node struct {
 	ID     shard.NodeID `json:"id"`
 	Region shard.Region `json:"region"`
-	Zone   shard.Zone   `json:"zone,omitempty"` // Empty below shard.Level5.
+	Zone   shard.Zone   `json:"zone,omitempty"`
 	Host   string       `json:"host"`
 	Addr   string       `json:"addr"`
 	RESP   string       `json:"resp"`

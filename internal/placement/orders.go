@@ -37,7 +37,7 @@ type Orders struct {
 	RegionFollowers RegionFollowers `json:"region_followers,omitempty"`
 	// ContendedHosts has the hosts that roles and reads should avoid. See Layout.Contended. It is never changed in place.
 	ContendedHosts map[string]bool `json:"contended_hosts,omitempty"`
-	// Excused has the nodes that have long been silent, and so are no witnesses of new configs. It needs shard.Level5.
+	// Excused has the nodes that have long been silent, and so are no witnesses of new configs.
 	Excused map[shard.NodeID]bool `json:"excused,omitempty"`
 	// RegionHomes gives runs of slots a region for their primaries.
 	RegionHomes shard.Homes `json:"region_homes,omitempty"`

@@ -138,7 +138,7 @@ func Admit(layout Layout, nodes ...Node) (Layout, bool) {
 	layout.Nodes = slices.Clone(layout.Nodes)
 	changed := false
 	for _, n := range nodes {
-		if layout.States[n.ID] != Removed && layout.CheckRegion(n) == nil && layout.putNode(n.AtLevel(layout.Level)) {
+		if layout.States[n.ID] != Removed && layout.CheckRegion(n) == nil && layout.putNode(n) {
 			changed = true
 		}
 	}

@@ -49,15 +49,9 @@ func (l *Layout) GivenUp(node shard.NodeID) bool {
 	return l.States[node] == Removing || l.States[node] == Removed
 }
 
-// MayExcuse reports that the cluster's feature level lets the planner excuse nodes.
-func (l *Layout) MayExcuse() bool { return l.Level >= shard.Level5 }
-
 // reviewExcused keeps Orders.Excused up to date. It changes a group's nodes only while all its shards take writes,
 // since only then can their primaries store the new witnesses.
 func (l *Layout) reviewExcused(facts Facts) {
-	if !l.MayExcuse() {
-		return
-	}
 	maps.DeleteFunc(l.Excused, func(node shard.NodeID, _ bool) bool { return l.GroupOf(node) == NoGroup })
 	patience := min(ExcuseAfter, l.Policy.ReplaceAfter)
 	for i, group := range l.EachGroup {

@@ -16,11 +16,6 @@ func TestASilentNodeIsNoWitnessUntilItAnswers(t *testing.T) {
 		t.Error("it was excused within its minute")
 	}
 	m.silence++
-	m.layout.Level = shard.Level4
-	if !isWitness() {
-		t.Error("it was excused at a level at which an older planner would drop that")
-	}
-	m.layout.Level = shard.Level5
 	if isWitness() || m.layout.GroupOf(silent) != 0 {
 		t.Errorf("after a minute the layout is %+v", m.layout)
 	}

@@ -53,11 +53,3 @@ type place struct {
 }
 
 func placeOf(n Node) place { return place{n.Region, n.Zone} }
-
-// AtLevel returns the node as a layout of some level may list it.
-func (n Node) AtLevel(level shard.Level) Node {
-	if level < shard.Level5 {
-		n.Zone = ""
-	}
-	return n
-}

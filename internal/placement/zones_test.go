@@ -71,11 +71,3 @@ func TestRecruitsBeginInTheZoneWithoutAMemberAndThenTryTheOthers(t *testing.T) {
 		t.Errorf("the first forwarders of %v share a zone", forwarders)
 	}
 }
-
-func TestALayoutHasNoZonesBelowLevel5(t *testing.T) {
-	m := newModel(t, Spec{Shards: 1}, zoned(3, 3, 1, 0))
-	m.layout.Level = shard.Level4
-	if _, changed := Admit(*m.layout, zoned(3, 3, 1, 3)...); changed {
-		t.Error("a zone was admitted")
-	}
-}

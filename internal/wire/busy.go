@@ -8,7 +8,7 @@ type Busy struct{}
 func (*Busy) walk(*codec) {}
 
 // Overworked follows each Ping and Pong from a member that has more work than processor time, though it gets
-// a fair amount of that. It is sent from shard.Level5 on.
+// a fair amount of that.
 type Overworked struct{}
 
 func (*Overworked) walk(*codec) {}

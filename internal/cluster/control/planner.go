@@ -297,9 +297,6 @@ func (p *planner) draft(ctx context.Context, known map[shard.NodeID]registration
 	if draft.Levels, err = p.firstLevels(ctx, &draft, known); err != nil {
 		return nil, err
 	}
-	for i, n := range draft.Nodes {
-		draft.Nodes[i] = n.AtLevel(draft.Level)
-	}
 	if err := p.client.swap(ctx, []clientv3.Cmp{missing(draftKey), missing(layoutKey)}, clientv3.OpPut(draftKey, encodeLayout(&draft))); err != nil {
 		return nil, err
 	}

@@ -22,7 +22,7 @@ func (s *Survey) examineRecovery(f *findings, id shard.ID) {
 		return
 	}
 	advice := "Start them. "
-	if s.Layout.MayExcuse() && len(witnesses)-len(silent) >= shard.FullSet {
+	if len(witnesses)-len(silent) >= shard.FullSet {
 		advice = "Nothing needs doing, since this ends once they have been silent for a minute. "
 	}
 	for _, node := range silent {

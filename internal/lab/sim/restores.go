@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/placement"
-	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 const (
@@ -34,10 +33,8 @@ func (c *cluster) keepRestoresRuledOut() {
 	}
 }
 
-// takesOrders reports that the store can change the layout, and that all nodes understand its newest fields.
-func (c *cluster) takesOrders() bool {
-	return !c.store.down && !c.store.lost && !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.level() < shard.Level5 })
-}
+// takesOrders reports that the store can change the layout.
+func (c *cluster) takesOrders() bool { return !c.store.down && !c.store.lost }
 
 // sayOfRestores does what `cascade control set` does.
 func (c *cluster) sayOfRestores(word placement.Restores) {

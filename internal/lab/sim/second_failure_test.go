@@ -7,20 +7,16 @@ import (
 
 // Rule S10 must hold for a member that has only just joined. Its links to the witnesses take 10 s to open.
 
-// atBothLevels tells a story with a cohort of shards, whose frames have repeats only from level 5 on.
-func atBothLevels(t *testing.T, nodes int, script string) {
+// withACohort tells a story with a cohort of shards, whose frames have repeats.
+func withACohort(t *testing.T, nodes int, script string) {
 	t.Helper()
 	t.Parallel()
-	for _, level := range []int{4, 5} {
-		t.Run(fmt.Sprint("level ", level), func(t *testing.T) {
-			tell(t, fmt.Sprintf("cluster nodes=%d shards=4 level=%d\n%s", nodes, level, script))
-		})
-	}
+	tell(t, fmt.Sprintf("cluster nodes=%d shards=4\n%s", nodes, script))
 }
 
 // The power fails before any follower has synced an entry of the last epoch.
 func TestS10ALargeGroupWaitsForAMemberThatHadJustJoinedByATakeover(t *testing.T) {
-	atBothLevels(t, 10, `
+	withACohort(t, 10, `
 		put k=old                => confirmed
 		backup b c
 		kill a
@@ -35,7 +31,7 @@ func TestS10ALargeGroupWaitsForAMemberThatHadJustJoinedByATakeover(t *testing.T)
 }
 
 func TestS10ALargeGroupWaitsForTheJoinerOfASecondFailover(t *testing.T) {
-	atBothLevels(t, 12, `
+	withACohort(t, 12, `
 		put k=old                => confirmed
 		kill c
 		within 3s epoch=2 members=a,b,f9
@@ -54,7 +50,7 @@ func TestS10ALargeGroupWaitsForTheJoinerOfASecondFailover(t *testing.T) {
 
 // Nobody has had time to read the witnesses of the config between, and the layout changes meanwhile.
 func TestS10TwoQuickTakeoversOutlastARollbackAndAChangeOfHolders(t *testing.T) {
-	atBothLevels(t, 12, `
+	withACohort(t, 12, `
 		holders a,b,c,f1,f2,f3,f4,f5,f6,f7 *
 		within 1s epoch=2
 		advance 2s

@@ -26,7 +26,6 @@ type feed struct {
 	prefixBytes int
 	interest    Interest
 	untaken     Hashes // Those that changed in the requests since the last answer.
-	wide        bool   // The last request was a wire.ListenWidely.
 
 	after     shard.Position
 	pace      pace
@@ -69,7 +68,7 @@ func (f *feed) remove(c shard.Channel, s *Subscription) {
 	} else if f.audiences[c] == nil {
 		f.removePattern(c)
 	}
-	if f.wide && f.interrupt != nil { // A census asks the nodes.
+	if f.hub.opts.Widely && f.interrupt != nil { // A census asks the nodes.
 		f.interrupt()
 	}
 	if len(f.audiences) == 0 {
@@ -82,7 +81,7 @@ func (f *feed) remove(c shard.Channel, s *Subscription) {
 
 // count follows a change of a channel's audience. A hub that tells no audiences counts only whether there is one.
 func (f *feed) count(c shard.Channel, change int) {
-	if f.hub.opts.Widely == nil && len(f.audiences[c]) > max(change, 0) {
+	if !f.hub.opts.Widely && len(f.audiences[c]) > max(change, 0) {
 		return
 	}
 	if c.Sharded {
@@ -156,7 +155,7 @@ func (f *feed) run(ctx context.Context) {
 
 // takeLeave tells a node that the feed has no subscribers any more, so that no census counts them.
 func (f *feed) takeLeave() {
-	if !f.wide {
+	if !f.hub.opts.Widely {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), wire.ListenerLife)
@@ -175,8 +174,7 @@ func lasting(code wire.Code) bool {
 func (f *feed) request(whole bool, cancel context.CancelFunc) (_ *wire.Request, awaited chan struct{}) {
 	f.hub.mu.Lock()
 	defer f.hub.mu.Unlock()
-	wide := f.hub.opts.Widely != nil && f.hub.opts.Widely()
-	in, changed := f.interest.Next(whole || wide != f.wide)
+	in, changed := f.interest.Next(whole)
 	if f.interrupt = nil; in.Version == in.Base {
 		f.interrupt = cancel
 	}
@@ -185,7 +183,7 @@ func (f *feed) request(whole bool, cancel context.CancelFunc) (_ *wire.Request, 
 		f.untaken = changed
 	}
 	req := &wire.Request{Verb: wire.Listen, Shard: f.shard, After: f.after, MaxAge: shard.MaxAge, Interest: in}
-	if f.wide = wide; wide {
+	if f.hub.opts.Widely {
 		req.Verb, in.Prefixes = wire.ListenWidely, f.prefixes()
 	} else {
 		in.Audiences = nil

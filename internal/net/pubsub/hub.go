@@ -45,8 +45,8 @@ type Options struct {
 	Ask func(context.Context, *wire.Request) route.Result
 	// Memory is the bytes for all channels, and as many again for all waiting messages.
 	Memory int
-	// Widely, if set, reports that it may send a wire.ListenWidely instead. Patterns and a Census need that.
-	Widely func() bool
+	// Widely has it send a wire.ListenWidely instead. Patterns and a Census need that.
+	Widely bool
 }
 
 // Hub has no goroutine while it has no channel. It is safe for concurrent use.

@@ -98,7 +98,7 @@ func (h *Hub) heads(ctx context.Context, channels []shard.Channel) (map[shard.ID
 		}
 	}
 	question := wire.Request{Verb: wire.Listen, Interest: new(wire.Interest)}
-	if h.opts.Widely != nil && slices.ContainsFunc(channels, func(c shard.Channel) bool { return !Confined(c) }) { // A node may deny that.
+	if h.opts.Widely && slices.ContainsFunc(channels, func(c shard.Channel) bool { return !Confined(c) }) { // A node may deny that.
 		question.Verb, question.Interest.Prefixes = wire.ListenWidely, [][]byte{nil}
 	}
 	readers, ctx := errgroup.WithContext(ctx)

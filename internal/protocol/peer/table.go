@@ -40,7 +40,7 @@ type Local struct {
 	Absences int
 	// TrustsDisks is the operator's word that no machine is resumed from a snapshot. Nothing then counts as an absence.
 	TrustsDisks bool
-	// Overworked says that the node's own work explains its delays. It is false below shard.Level5, whose planner relieves such nodes.
+	// Overworked says that the node's own work explains its delays.
 	Overworked bool
 	// Disk is as of its last change of Space or Stalled.
 	Disk wire.DiskStatus

@@ -15,7 +15,7 @@ import (
 func (p *primary) beginEpoch() {
 	config := p.copy.Config()
 	mayBeSealed := p.renewing() && p.proposal != nil // The log must end where the renewal's swap found it (S14).
-	if p.host.Level < shard.Level5 || p.start.Position == 0 || p.copy.Last().Epoch >= config.Epoch || mayBeSealed {
+	if p.start.Position == 0 || p.copy.Last().Epoch >= config.Epoch || mayBeSealed {
 		return
 	}
 	if p.Leads() && !p.inDoubt() {

@@ -44,7 +44,7 @@ func (e *echoes) send(a *asker, b *Branch) {
 		e.sentAt = b.host.Now
 		clear(e.sent)
 	}
-	if e.sent[a.peer] != a.echo || b.host.Level < shard.Level5 {
+	if e.sent[a.peer] != a.echo {
 		e.sent[a.peer] = a.echo
 		a.peer.Send(wire.Live, b.copy.ID, &a.echo)
 	}

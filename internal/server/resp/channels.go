@@ -7,7 +7,6 @@ import (
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/pubsub"
 	"github.com/cascade-kv/cascade/internal/net/route"
-	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/sys/glob"
@@ -58,12 +57,10 @@ func (s *subscriber) shownCount(k channelKind) int {
 }
 
 func channelCommands() []handler {
-	table := []handler{{name: "pubsub", arity: -2, needs: auth.ReadOnly, level: shard.Level5, inMulti: forbidden, run: (*conn).countSubscribers}}
+	table := []handler{{name: "pubsub", arity: -2, needs: auth.ReadOnly, inMulti: forbidden, run: (*conn).countSubscribers}}
 	for kind, keys := range map[channelKind]keySpan{plainChannels: {}, shardedChannels: allKeys, patterns: {}} {
 		subscribe := handler{name: string(kind) + "subscribe", arity: -2, needs: auth.ReadOnly, keys: keys, inMulti: forbidden, run: kind.subscribe}
-		if kind == patterns {
-			subscribe.level = shard.Level5
-		} else {
+		if kind != patterns {
 			table = append(table, handler{name: string(kind) + "publish", arity: 3, needs: auth.ReadWrite, keys: oneKey, plan: kind.planPublish})
 		}
 		table = append(table, subscribe,
@@ -104,9 +101,6 @@ func (c *conn) countSubscribers(a args) {
 // mayListen returns why the connection may not have some channels, or nil.
 func (c *conn) mayListen(channels []shard.Channel) *wire.Refusal {
 	for _, channel := range channels {
-		if channel.IsNotification() && c.server.level() < shard.Level5 {
-			return command.ErrLevel("subscribe "+channel.Name[:min(len(channel.Name), maxQuotedBytes)], shard.Level5)
-		}
 		if bad := listeningDenial(c.login.rights, channel); bad != nil {
 			return bad
 		}
@@ -147,9 +141,7 @@ func newHub(b *backend, memory int64, verb wire.Verb) *pubsub.Hub {
 		return route.Result{Response: *answer}
 	}
 	opts := pubsub.Options{Shards: b.shards, Ask: ask, Memory: int(max(memory/hubShare, 2*maxCommandBytes))}
-	if verb == wire.Listen {
-		opts.Widely = func() bool { return b.level() >= shard.Level5 }
-	}
+	opts.Widely = verb == wire.Listen
 	return pubsub.NewHub(opts)
 }
 

@@ -58,24 +58,21 @@ var largeValue = shard.Op{Kind: shard.OpPut, Key: []byte("a"), Value: bytes.Repe
 
 func TestACommandOnAHotKeyNeedsTwoAttemptsAtMost(t *testing.T) {
 	t.Parallel()
-	for commands, wants := range map[string][2]string{ // At level 4, and at level 5. Each attempt adds 1 to the key.
-		"GETSET a 0":                        {"'2'", "'1'"},
-		"SET a 0 GET":                       {"'2'", "'1'"},
-		"GETDEL a":                          {"'2'", "'1'"},
-		"GETEX a EX 100":                    {"'2'", "'1'"},
-		"MULTI;INCR a;GET a;EXEC":           {"[:3 '3']", "[:2 '2']"},
-		"MULTI;INCR a;EXPIRE a 100 NX;EXEC": {"[:2 :1]", "[:2 :1]"},
-		"MULTI;INCR a;TTL a;EXEC":           {"[:2 :-1]", "[:2 :-1]"},
-		"EXPIRE a 100 NX;GET a":             {"'1'", "'1'"},
+	for commands, want := range map[string]string{ // Each attempt adds 1 to the key.
+		"GETSET a 0":                        "'1'",
+		"SET a 0 GET":                       "'1'",
+		"GETDEL a":                          "'1'",
+		"GETEX a EX 100":                    "'1'",
+		"MULTI;INCR a;GET a;EXEC":           "[:2 '2']",
+		"MULTI;INCR a;EXPIRE a 100 NX;EXEC": "[:2 :1]",
+		"MULTI;INCR a;TTL a;EXEC":           "[:2 :-1]",
+		"EXPIRE a 100 NX;GET a":             "'1'",
 	} {
-		for i, level := range []shard.Level{shard.Level4, shard.Level5} {
-			f := newFake()
-			f.overtake(shard.Op{Kind: shard.OpIncrement, Key: []byte("a"), Number: 1}, math.MaxInt32)
-			_, addr := f.serve(t, Options{Level: atLevel(level)})
-			c := dial(t, addr)
-			replies := c.pipeline(strings.Split(commands, ";")...)
-			c.expect(fmt.Sprint(commands, " at level ", level), replies[len(replies)-1], wants[i])
-		}
+		f := newFake()
+		f.overtake(shard.Op{Kind: shard.OpIncrement, Key: []byte("a"), Number: 1}, math.MaxInt32)
+		c := f.connect(t)
+		replies := c.pipeline(strings.Split(commands, ";")...)
+		c.expect(commands, replies[len(replies)-1], want)
 	}
 }
 
@@ -88,15 +85,6 @@ func TestThePrimaryRunsACommandWithALargeOldValueThatKeepsBeingOvertaken(t *test
 	if dial(t, addr).play("GETSET a 0 => 'vvv..."); writes.Load() != 2 {
 		t.Errorf("it took %d attempts", writes.Load())
 	}
-}
-
-func TestBelowLevel5ALargeValueThatIsAlwaysOvertakenEndsOverloaded(t *testing.T) {
-	t.Parallel()
-	f := newFake()
-	f.apply(largeValue)
-	f.overtake(largeValue, math.MaxInt32)
-	_, addr := f.serve(t, Options{Router: farPrimary{f}, Timeout: 2 * time.Second, Level: atLevel(shard.Level4)})
-	dial(t, addr).play("GETSET a 0 => -OVERLOADED too many writers...")
 }
 
 func TestEveryTransactionOnAFarHotKeyIsServed(t *testing.T) {
@@ -133,8 +121,10 @@ func TestWriterOnTheSameNodeGivesWayToOneThatKeepsLosing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFake()
-			f.apply(put([]byte("{a}large"), largeValue.Value)[0]) // It is too large to be logged at this level.
-			s, addr := f.serve(t, Options{Level: atLevel(shard.Level4)})
+			for _, key := range []string{"{a}large", "{a}huge"} { // Together they are too large to be logged.
+				f.apply(put([]byte(key), make([]byte, shard.MaxValueBytes))[0])
+			}
+			s, addr := f.serve(t, Options{})
 			reaper, counter := dial(t, addr), dial(t, addr)
 			attempt, proceed := make(chan struct{}), make(chan struct{})
 			f.locked(func() {
@@ -147,7 +137,7 @@ func TestWriterOnTheSameNodeGivesWayToOneThatKeepsLosing(t *testing.T) {
 				}
 			})
 			began := time.Now() // On a machine that stalls, the claim may run out.
-			reaper.send("MULTI\r\nGETSET a 0\r\nSTRLEN {a}large\r\nEXEC\r\n")
+			reaper.send("MULTI\r\nGETSET a 0\r\nSTRLEN {a}large\r\nSTRLEN {a}huge\r\nEXEC\r\n")
 			for range lossesBeforeClaim {
 				<-attempt
 				counter.pipeline(rival...)
@@ -158,9 +148,9 @@ func TestWriterOnTheSameNodeGivesWayToOneThatKeepsLosing(t *testing.T) {
 			time.Sleep(50 * time.Millisecond) // Lets the rival overtake if it may.
 			f.locked(func() { f.intercept = nil })
 			close(proceed)
-			old := reaper.receiveMany(4)[3]
+			old := reaper.receiveMany(5)[4]
 			counter.receiveMany(len(rival))
-			if got := old + " " + counter.do("GET a"); got != "['2' :100000] '1'" && time.Since(began) < maxClaimTime/2 {
+			if got := old + " " + counter.do("GET a"); got != "['2' :1048576 :1048576] '1'" && time.Since(began) < maxClaimTime/2 {
 				t.Errorf("the old value and the new one are %s, so the third increment did not wait", got)
 			}
 			eventually(t, "the claim is gone", func() bool { return s.backend.claims.count.Load() == 0 })
@@ -178,17 +168,13 @@ func TestClaimOfAStuckTransactionEnds(t *testing.T) {
 
 func TestALargeOldValueIsNotLogged(t *testing.T) {
 	t.Parallel()
-	for level, losses := range map[shard.Level]int32{shard.Level4: 5, shard.Level5: 0} {
-		f := newFake()
-		f.apply(largeValue)
-		f.overtake(largeValue, losses)
-		_, addr := f.serve(t, Options{Timeout: time.Minute, Level: atLevel(level)})
-		dial(t, addr).play(`GETEX a EX 100 => 'vvv...
-			GETEX a PERSIST => 'vvv...
-			GETSET a 0 => 'vvv...`)
-		if f.longestOutcome() > loggedBytes {
-			t.Errorf("at level %d, a receipt holds the old value", level)
-		}
+	f := newFake()
+	f.apply(largeValue)
+	f.connect(t).play(`GETEX a EX 100 => 'vvv...
+		GETEX a PERSIST => 'vvv...
+		GETSET a 0 => 'vvv...`)
+	if f.longestOutcome() > loggedBytes {
+		t.Error("a receipt holds the old value")
 	}
 }
 
@@ -225,40 +211,4 @@ func TestALargeOldValueIsNotLoggedAmongSmallOnes(t *testing.T) {
 	if f.longestOutcome() > loggedBytes {
 		t.Error("a receipt holds the large value")
 	}
-}
-
-func TestBelowLevel5ContendedValuesAreLoggedOnlySlowly(t *testing.T) {
-	t.Parallel()
-	const size, commands = 2000, 200
-	f, value := newFake(), put([]byte("a"), bytes.Repeat([]byte("v"), size))[0]
-	f.apply(value)
-	var writes, logged atomic.Int32
-	f.intercept = func(req *wire.Request) *wire.Refusal {
-		if req.Write.Ops[0].Kind == shard.OpRead {
-			logged.Add(1)
-			writes.Store(0)
-		} else if writes.Add(1)%2 == 1 { // Each command loses its first attempt.
-			f.apply(value)
-		}
-		return nil
-	}
-	began := time.Now()
-	_, addr := f.serve(t, Options{Level: atLevel(shard.Level4)})
-	c := dial(t, addr)
-	for range commands {
-		c.play("GETEX a PERSIST => 'vvv...")
-	}
-	most := keptBytesAtOnce + keptBytesPerSecond*time.Since(began).Seconds()
-	if n := int(logged.Load()); n < keptBytesAtOnce/size || float64(n*size) > most {
-		t.Errorf("%d values of %d bytes were logged, where %.0f bytes may be", n, size, most)
-	}
-}
-
-func TestAFarCommandThatKeepsLosingIsServedBelowLevel5(t *testing.T) {
-	t.Parallel()
-	f, value := newFake(), put([]byte("a"), bytes.Repeat([]byte("v"), 10_000))[0]
-	f.apply(value)
-	f.overtake(value, math.MaxInt32)
-	_, addr := f.serve(t, Options{Router: farPrimary{f}, Level: atLevel(shard.Level4)})
-	dial(t, addr).play("GETSET a 0 => 'vvv...")
 }

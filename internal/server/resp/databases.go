@@ -59,14 +59,6 @@ func (c *conn) selectDatabase(a args) {
 	}
 }
 
-// lacksDatabase returns why the connection cannot use its database yet, or nil.
-func (c *conn) lacksDatabase() *wire.Refusal {
-	if c.database != 0 && c.server.level() < shard.Level5 {
-		return command.ErrLevel("select", shard.Level5)
-	}
-	return nil
-}
-
 // stored returns the stored keys of some names, if the token may use them.
 func (c *conn) stored(names args) (args, *wire.Refusal) {
 	keys, bad := c.storedAnywhere(names)
@@ -78,7 +70,7 @@ func (c *conn) storedAnywhere(names args) (args, *wire.Refusal) {
 	if !ok {
 		return nil, wire.ErrOtherDatabase
 	}
-	return keys, c.lacksDatabase()
+	return keys, nil
 }
 
 // storeOps does the same for the keys of some ops, in place.
@@ -92,7 +84,7 @@ func (c *conn) storeOps(ops []shard.Op) *wire.Refusal {
 			return bad
 		}
 	}
-	return c.lacksDatabase()
+	return nil
 }
 
 // needDatabase refuses a command on all keys in database 0, or to a token that has only some of them.
@@ -104,7 +96,7 @@ func (c *conn) needDatabase(a args) *wire.Refusal {
 		c.server.refused.count(keyword(a[0]))
 		return command.ErrOnlyNumbered
 	}
-	return c.lacksDatabase()
+	return nil
 }
 
 func planFlush(c *conn, a args) (step, *wire.Refusal) {

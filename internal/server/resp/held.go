@@ -69,7 +69,7 @@ func (n *nameCache) lookUp(name []byte) *handler {
 // mayHold reports that the connection's state lets a turn answer its reads.
 func (c *conn) mayHold() bool {
 	fetchable := !c.server.opts.Gateway || c.server.opts.Fetcher != nil && !c.flow.busy()
-	usual := !c.queuing && c.lacksDatabase() == nil && !c.onlyListens() && !c.parser.skipping && c.tracker.letsHold()
+	usual := !c.queuing && !c.onlyListens() && !c.parser.skipping && c.tracker.letsHold()
 	return fetchable && usual && c.held.usual <= c.held.free && c.loginHolds()
 }
 

@@ -43,35 +43,16 @@ func TestAFullTransactionFailsOnlyItsBadIncrements(t *testing.T) {
 
 // A write's outcome has no room for these values. Some of them are the transaction's own.
 func TestATransactionThatWritesMayReadAsMuchAsAnyRead(t *testing.T) {
-	for _, level := range []shard.Level{shard.Level4, shard.Level5} {
-		_, addr := newFake().serve(t, Options{Level: atLevel(level)})
-		c, value := dial(t, addr), func(letter string) string { return strings.Repeat(letter, shard.MaxValueBytes) }
-		c.play("GETSET {r}n 1 => $-1") // The next one is then expected to be small too.
-		for _, letter := range []string{"a", "b", "c"} {
-			c.send(encode("SET", "{r}"+letter, value(letter)))
-			c.expect(letter, c.receive(), "+OK")
-		}
-		c.send("MULTI\r\nGETDEL {r}a\r\nSETNX {r}b x\r\nINCR {r}c\r\nINCR {r}n\r\n" + encode("SET", "{r}d", value("d")) +
-			"MGET {r}a {r}b {r}c {r}d {r}n\r\nEXEC\r\n")
-		want := fmt.Sprintf("['%s' :0 -ERR value is not an integer or out of range :2 +OK [$-1 '%s' '%s' '%s' '2']]", value("a"), value("b"), value("c"), value("d"))
-		if got := c.receiveMany(8)[7]; got != want {
-			t.Errorf("at level %d, EXEC gave %d bytes and not %d: %.200s", level, len(got), len(want), got)
-		}
+	c, value := newFake().connect(t), func(letter string) string { return strings.Repeat(letter, shard.MaxValueBytes) }
+	c.play("GETSET {r}n 1 => $-1") // The next one is then expected to be small too.
+	for _, letter := range []string{"a", "b", "c"} {
+		c.send(encode("SET", "{r}"+letter, value(letter)))
+		c.expect(letter, c.receive(), "+OK")
 	}
-}
-
-// Below level 5 the values are fetched first, and at it they are logged.
-func TestTransactionsAnswerAlikeAtBothLevels(t *testing.T) {
-	_, oldAddr := newFake().serve(t, Options{Level: atLevel(shard.Level4)})
-	_, newAddr := newFake().serve(t, Options{Level: atLevel(shard.Level5)})
-	fetching, logging := dial(t, oldAddr), dial(t, newAddr)
-	for seed := range uint64(20) {
-		commands := randomCommands(seed, 1000)
-		want := logging.pipeline(commands...)
-		for i, got := range fetching.pipeline(commands...) {
-			if got != want[i] {
-				t.Fatalf("after %q\n got %s\nwant %s", commands[max(0, i-10):i+1], got, want[i])
-			}
-		}
+	c.send("MULTI\r\nGETDEL {r}a\r\nSETNX {r}b x\r\nINCR {r}c\r\nINCR {r}n\r\n" + encode("SET", "{r}d", value("d")) +
+		"MGET {r}a {r}b {r}c {r}d {r}n\r\nEXEC\r\n")
+	want := fmt.Sprintf("['%s' :0 -ERR value is not an integer or out of range :2 +OK [$-1 '%s' '%s' '%s' '2']]", value("a"), value("b"), value("c"), value("d"))
+	if got := c.receiveMany(8)[7]; got != want {
+		t.Errorf("EXEC gave %d bytes and not %d: %.200s", len(got), len(want), got)
 	}
 }

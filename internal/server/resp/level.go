@@ -7,7 +7,7 @@ import (
 // level returns the cluster's feature level.
 func (o *Options) level() shard.Level {
 	if o.Level == nil {
-		return shard.Level4
+		return shard.OldestLevel
 	}
 	return o.Level()
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
-	"time"
 
 	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -17,21 +16,6 @@ import (
 
 // loggedBytes of values in one transaction are cheaper to log than to fetch.
 const loggedBytes = 256
-
-// Below Level5, members keep each reply for minutes, in memory that all their shards share. A server then has values
-// logged only for transactions that have lost an attempt, and no faster than a sixteenth of what a member can keep.
-const (
-	keptBytesPerSecond = 32 << 10
-	keptBytesAtOnce    = 64 << 10
-)
-
-// mayLog reports whether a transaction should have the primary return values of this size.
-func (b *backend) mayLog(bytes int, lost bool) bool {
-	if b.level() < shard.Level5 {
-		return lost && b.keptValues.AllowN(time.Now(), bytes)
-	}
-	return lost || bytes <= loggedBytes
-}
 
 func valueBytes(rows []shard.Row) (bytes int) {
 	for i := range rows {

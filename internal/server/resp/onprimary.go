@@ -90,7 +90,7 @@ func (t *transaction) job(b *backend) *job {
 		t.credit, reads = &b.credits[t.shard], shard.ReadShortValue
 	}
 	j.step.ops = t.primaryOps(reads)
-	fetchesFirst := t.credit != nil && (!t.credit.positive() || b.level() < shard.Level5)
+	fetchesFirst := t.credit != nil && !t.credit.positive()
 	if !fetchesFirst && len(t.watches)+len(t.lostMarks) == 0 && j.step.check(t.shard, b.shards) == nil {
 		j.kind = plainWrite
 		j.step.reply = func(o *output, r *result) {
@@ -111,7 +111,7 @@ func (t *transaction) runOnPrimary(ctx context.Context, l *lane) *wire.Refusal {
 	tries := contest{precedence: &l.claims}
 	defer tries.end()
 	bytes, lost, tooLargeToLog := 0, false, false
-	mayLog := func(lost bool) bool { return !tooLargeToLog && l.mayLog(bytes, lost) }
+	mayLog := func(lost bool) bool { return !tooLargeToLog && (lost || bytes <= loggedBytes) }
 	for {
 		var spared fetched
 		if t.fetches != nil && (!lost || !mayLog(true)) {

@@ -164,19 +164,6 @@ func listWhileRenaming(t *testing.T, addr string) {
 	moving.Wait()
 }
 
-// ioredis only reports the error of the SELECT with which it begins, and would then use database 0.
-func TestBelowItsLevelADatabaseIsSelectedAndReachesNoKey(t *testing.T) {
-	const refused = " => -ERR 'select' needs feature level 5...\n"
-	const script = "SET k zero => +OK\nREADONLY => +OK\nSELECT 1 => +OK\n" +
-		"SET k one" + refused + "GET k" + refused + "MGET k j" + refused + "CS.GET k" + refused + "FCALL CS.DEL 1 k k" + refused +
-		"HSET h f v" + refused + "SCAN 0" + refused + "DBSIZE" + refused + "FLUSHDB" + refused + "WATCH k" + refused + "SELECT 0 => +OK\nGET k => 'zero'"
-	for _, gateway := range []bool{false, true} {
-		_, addr := newFake().serve(t, Options{Gateway: gateway, MaxAge: shard.MaxAge})
-		dial(t, addr).play(script)
-		dial(t, addr).playAtOnce(script)
-	}
-}
-
 func TestATokensRightsHoldInADatabase(t *testing.T) {
 	rights := map[string]auth.Access{"reader": auth.ReadOnly, "writer": auth.ReadWrite}
 	_, addr := newFake().serve(t, Options{Level: func() shard.Level { return shard.Level5 }, Authorize: withoutTerms(func(token string) auth.Access { return rights[token] })})
