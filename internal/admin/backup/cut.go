@@ -143,6 +143,7 @@ func (s *source) chooseBases() error {
 				continue
 			}
 			s.covers.narrow(bases, through)
+			s.manifest.reached = max(s.manifest.reached, state.Tails[id].Last.Position.Generation())
 			b, covered := baseFor(bases, through, s.cut.At)
 			if s.replays[id], s.manifest.Shards[id] = (replay{base: b, group: state.Group, at: s.cut.At}), &b.Part; !covered {
 				uncovered = append(uncovered, id)

@@ -128,3 +128,16 @@ func TestOneNodesWrongClockDatesNothing(t *testing.T) {
 		t.Errorf("at %s, %s", timeText(clock.Wall()), s.covers)
 	}
 }
+
+func TestAPauseOfTheArchiversMachineLowersNoDate(t *testing.T) {
+	const minute = 60_000
+	c := oneShard(t)
+	now := timeOf(t, c)
+	c.time.set(now - minute) // Its clock has stood still for so long.
+	c.time.set(now - minute)
+	entries := []shard.Entry{shard.Draft{Date: now}.After(shard.Point{}), shard.Draft{Date: now + 60*minute}.After(shard.Point{})}
+	latest, err := c.latestDate(t.Context(), 0, entries)
+	if must(t, err); latest < entries[0].Date() || latest >= entries[1].Date() {
+		t.Errorf("at %d, it allows dates up to %d", now, latest)
+	}
+}

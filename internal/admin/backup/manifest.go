@@ -28,6 +28,9 @@ type Manifest struct {
 	Homes    shard.Homes     `json:"homes,omitempty"`
 	Shards   []*Part         `json:"shards"`   // By shard. Nil until the shard is durable.
 	Checksum string          `json:"checksum"` // Of all the above.
+
+	// reached is the highest generation in the archive that this was made from, also after the moment to restore.
+	reached shard.Generation
 }
 
 // Part is one shard's rows at one position.

@@ -18,9 +18,10 @@ import (
 const renewalsAtOnce = 16
 
 // renewedGeneration returns the first generation that a renewal may start above all of the
-// backup's positions. After the last one it starts again, so that every backup can be restored.
+// backup's or the archive's positions. After the last one it starts again,
+// so that every backup can be restored.
 func (m *Manifest) renewedGeneration() shard.Generation {
-	var highest shard.Generation
+	highest := m.reached
 	for _, p := range m.Shards {
 		highest = max(highest, p.Position.Generation())
 	}

@@ -105,3 +105,17 @@ func TestOnlyAnAdminRenewsAndOnlyToARestoresGeneration(t *testing.T) {
 	wantError(t, ask(auth.Admin, shard.MaxGeneration+1), "cannot start generation")
 	must(t, ask(auth.Admin, first))
 }
+
+func TestARestoreToBeforeAnAcceptedLossStartsAboveThatLoss(t *testing.T) {
+	const loss, lost = shard.WallTime(2000), shard.Generation(18)
+	later := shard.Point{Position: lost.Origin()}
+	s := &source{archive: &archive{Shards: 1, Groups: [][]shard.ID{{0}}}, cut: &cut{At: loss - 1}, replays: make([]replay, 1)}
+	s.states = []header{{
+		Tails:   map[shard.ID]tail{0: {Log: 2, Last: later, Through: 2 * loss}},
+		Catalog: catalog{0: {{Log: 1, From: 1, Until: loss}, {Log: 2, From: loss + 1, Point: later, Part: Part{Position: later.Position}}}},
+	}}
+	must(t, s.chooseBases())
+	if got := s.manifest.renewedGeneration(); got <= lost || s.replays[0].base.Log != 1 {
+		t.Errorf("it starts generation %d, from log %d", got, s.replays[0].base.Log)
+	}
+}

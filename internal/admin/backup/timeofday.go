@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -55,4 +56,15 @@ func (c *Cluster) askTime(ctx context.Context, id shard.ID) (shard.WallTime, err
 	}
 	c.time.set(result.Response.Wall)
 	return c.now() + 1, nil
+}
+
+// latestDate returns the latest that some entries can truly have, which have just been read. It asks for the time
+// before it doubts one, since this machine's clock stands still while a hypervisor has paused it.
+func (c *Cluster) latestDate(ctx context.Context, id shard.ID, entries []shard.Entry) (shard.WallTime, error) {
+	latest := c.now() + millis(tolerableSkew)
+	if !slices.ContainsFunc(entries, func(e shard.Entry) bool { return e.Date() > latest }) {
+		return latest, nil
+	}
+	now, err := c.askTime(ctx, id)
+	return now + millis(tolerableSkew), err
 }

@@ -134,8 +134,11 @@ func (t *tracker) takeBase(ctx context.Context, log unbroken) error {
 func (t *tracker) catchUp(ctx context.Context, end tail, age time.Duration) error {
 	asked, last := t.now(), end.Last
 	err := t.logs.CatchUp(ctx, t.id, &last, age, func(entries []shard.Entry) error {
+		latest, err := t.latestDate(ctx, t.id, entries)
+		if err != nil {
+			return err
+		}
 		var page []byte
-		latest := t.now() + millis(tolerableSkew)
 		for _, e := range entries {
 			page = datedEntry{Entry: e, shard: t.id, log: end.Log, date: end.take(e, latest)}.appendTo(page)
 		}
