@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** the test of upgrades, once it started from that release.
+**Found by** the test of upgrades, once it started from that release, and by two testers, who showed each of the three causes by itself.
 
 **How it showed.** Forwarded writes failed for up to 26 s, in 4 runs of 4, while a forwarder and a primary ran different releases.
 

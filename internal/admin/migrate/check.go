@@ -150,13 +150,13 @@ func (e expectation) metBy(ctx context.Context, client *cascade.Client, now func
 		return due(e.expiresAt), err
 	case len(e.timed) > 0 && e.members == 0 && got.digest == digest{}: // Its last field has expired.
 		return true, err
-	case got.digest == e.digest && max(got.expiresAt-e.expiresAt, e.expiresAt-got.expiresAt) <= slack:
+	case got.digest == e.digest && nearly(got.expiresAt, e.expiresAt):
 		return true, err
 	}
 	return due(e.expiresAt) || e.members == 0 && due(got.expiresAt), err
 }
 
-// readFrom returns what Cascade holds, with the timed fields that it lacks.
+// readFrom returns what Cascade holds, with the timed fields that it lacks or has otherwise.
 func (e expectation) readFrom(ctx context.Context, client *cascade.Client) (got expectation, _ error) {
 	got.timed = maps.Clone(e.timed)
 	session, name := client.Session, e.key
@@ -186,7 +186,14 @@ func (e expectation) readFrom(ctx context.Context, client *cascade.Client) (got 
 			got.add([]byte(m.Name), m.Value, m.Score)
 		}
 	}
-	return got, nil
+	mistimed, err := e.timed.mistimed(ctx, session, name)
+	maps.Copy(got.timed, mistimed)
+	return got, err
+}
+
+// nearly reports that two deadlines are the same, as far as two clocks can tell.
+func nearly(a, b shard.WallTime) bool {
+	return max(a-b, b-a) <= shard.WallTime(expirySlack.Milliseconds())
 }
 
 // complain names keys that differ from the source's, and returns an error if there are any.

@@ -69,6 +69,9 @@ func (f *follower) check(ctx context.Context) (end look, evicting bool, _ error)
 	if err == nil {
 		err = f.catchUp(ctx)
 	}
+	if err == nil {
+		err = f.recountGroups(ctx)
+	}
 	if end.at, f.late = f.at, (lateChanges{}); err != nil {
 		return end, false, err
 	}

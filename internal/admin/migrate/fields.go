@@ -3,10 +3,13 @@ package migrate
 import (
 	"bytes"
 	"context"
+	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"sync"
 
+	"github.com/cascade-kv/cascade"
 	"github.com/cascade-kv/cascade/internal/admin/rdb"
 	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -77,6 +80,15 @@ func (r *replay) moveDeadline(name string, words [][]byte) [][]byte {
 	moved := r.skew.move(shard.WallTime(at))
 	r.fields.note(words[1], moved)
 	return slices.Replace(slices.Clone(words), i, i+1, strconv.AppendInt(nil, int64(moved), 10))
+}
+
+// mayKeepALifetime reports an HSET that may have been an HINCRBYFLOAT of a field with a lifetime, which the source's field still has.
+func (r *replay) mayKeepALifetime(name string, words [][]byte) bool {
+	if !r.sendsSumsAsHSET || name != "hset" || len(words) != 4 {
+		return false
+	}
+	_, notNumber := strconv.ParseFloat(string(words[3]), 64)
+	return notNumber == nil && r.fields.passedBy(words[1], math.MaxInt64)
 }
 
 // moveFields makes a key yield its fields' deadlines by the cluster's clock.
@@ -151,4 +163,22 @@ func (t timedFields) meet(name string, value []byte) bool {
 		delete(t, name)
 	}
 	return timed
+}
+
+// mistimed returns those to which a hash in Cascade gives another deadline, or none, or which it lacks.
+func (t timedFields) mistimed(ctx context.Context, session *cascade.Session, key string) (timedFields, error) {
+	wrong := timedFields{}
+	for names := range slices.Chunk(slices.Collect(maps.Keys(t)), shard.MaxBatchKeys) {
+		found, err := session.Query(ctx, append([]string{"HPEXPIRETIME", key, "FIELDS", strconv.Itoa(len(names))}, names...))
+		if err != nil {
+			return nil, err
+		}
+		for i, text := range found.Value.Strings() {
+			at, _ := strconv.ParseInt(text, 10, 64)
+			if want := t[names[i]]; at < 0 || !nearly(shard.WallTime(at), want.ExpiresAt) {
+				wrong[names[i]] = want
+			}
+		}
+	}
+	return wrong, nil
 }

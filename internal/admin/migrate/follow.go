@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -33,6 +34,10 @@ type follower struct {
 	recent   recentKeys
 	late     lateChanges // Since the last check began.
 	removals fieldRemovals
+
+	uncounted uncountedGroups
+	// sendsSumsAsHSET is true of Redis 7.4. Its first releases send HINCRBYFLOAT as an HSET, which ends the field's lifetime.
+	sendsSumsAsHSET bool
 }
 
 func (j *job) newFollower(p primary) *follower {
@@ -40,7 +45,7 @@ func (j *job) newFollower(p primary) *follower {
 	return &follower{
 		job: j, slots: p.slots, owned: p.slots.owned(), witnesses: p.witnesses,
 		source: caller{Server: p.Server}, replica: replica{Server: p.Server, guard: guard{source: caller{Server: p.Server}}},
-		commands: make(chan value, parsedAhead), copiedAt: map[string]offset{}, stored: keySet{},
+		commands: make(chan value, parsedAhead), copiedAt: map[string]offset{}, stored: keySet{}, uncounted: uncountedGroups{},
 	}
 }
 
@@ -51,9 +56,13 @@ func (f *follower) run(ctx context.Context, stop <-chan struct{}) error {
 	if err := f.learnSkew(ctx); err != nil {
 		return err
 	}
+	about, err := f.source.do(ctx, "INFO", "server")
+	if err != nil {
+		return err
+	}
+	f.sendsSumsAsHSET = strings.HasPrefix(infoIn(about)["redis_version"], "7.4.")
 	var files [2]*os.File
 	for i := range files {
-		var err error
 		if files[i], err = namelessFile(); err != nil {
 			return err
 		}

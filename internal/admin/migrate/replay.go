@@ -66,8 +66,11 @@ func (r *replay) take(command value) error {
 	if slices.Contains(memberExpiring, name) {
 		return r.omissions.add(r.selected, command.at(1).text, "it is "+rdb.ExpiringMembers)
 	}
+	if r.selected == r.Database {
+		r.uncounted.note(name, words)
+	}
 	ops := translate(name, r.moveDeadline(name, words))
-	if len(ops) == 0 || r.selected != r.Database {
+	if len(ops) == 0 || r.selected != r.Database || r.mayKeepALifetime(name, words) {
 		question := []string{"COMMAND", "GETKEYS", name}
 		for _, word := range words[min(1, len(words)):] {
 			question = append(question, string(word))

@@ -44,3 +44,47 @@ func TestAMovedDeadlineStaysADeadline(t *testing.T) {
 		t.Errorf("the first has become %d, and the last %d", past, far)
 	}
 }
+
+// replaying returns a replay that has stored the key k, and takes these commands.
+func replaying(t *testing.T, sendsSumsAsHSET bool, lines ...string) *replay {
+	t.Helper()
+	f := newJob(Options{Shards: 1}, 1).newFollower(primary{})
+	f.sendsSumsAsHSET = sendsSumsAsHSET
+	f.stored.add([]byte("k"), 0)
+	r := &replay{follower: f, round: f.newRound(), stale: map[string]struct{}{}}
+	for _, line := range lines {
+		var command value
+		for word := range strings.FieldsSeq(line) {
+			command.items = append(command.items, value{text: []byte(word)})
+		}
+		if r.at++; r.take(command) != nil {
+			t.Fatalf("%s was refused", line)
+		}
+	}
+	return r
+}
+
+func TestAHashIsCopiedAgainAfterAnHSETThatMayHaveKeptALifetime(t *testing.T) {
+	const timed, sum = "HPEXPIREAT k 4102444800000 FIELDS 1 f", "HSET k f 1.5"
+	for name, test := range map[string]struct {
+		r    *replay
+		want int
+	}{
+		"a number":          {replaying(t, true, timed, sum), 1},
+		"a word":            {replaying(t, true, timed, "HSET k f v"), 0},
+		"no lifetimes":      {replaying(t, true, sum), 0},
+		"of another source": {replaying(t, false, timed, sum), 0},
+	} {
+		if got := len(test.r.opaque); got != test.want {
+			t.Errorf("%s: %d commands have their keys copied again, want %d", name, got, test.want)
+		}
+	}
+}
+
+func TestAGroupIsCountedAgainUnlessItsSourceSendsTheCount(t *testing.T) {
+	const claim = " c 0 1-1 TIME 7 RETRYCOUNT 1 FORCE JUSTID LASTID 1-1"
+	r := replaying(t, false, "XCLAIM k told"+claim, "XCLAIM k untold"+claim, "XGROUP SETID k told 1-1 ENTRIESREAD 1")
+	if _, noted := r.uncounted[streamGroup{"k", "untold"}]; !noted || len(r.uncounted) != 1 {
+		t.Errorf("the groups without a count are %v", r.uncounted)
+	}
+}
