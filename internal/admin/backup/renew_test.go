@@ -115,7 +115,7 @@ func TestARestoreToBeforeAnAcceptedLossStartsAboveThatLoss(t *testing.T) {
 		Catalog: catalog{0: {{Log: 1, From: 1, Until: loss}, {Log: 2, From: loss + 1, Point: later, Part: Part{Position: later.Position}}}},
 	}}
 	must(t, s.chooseBases())
-	if got := s.manifest.renewedGeneration(); got <= lost || s.replays[0].base.Log != 1 {
-		t.Errorf("it starts generation %d, from log %d", got, s.replays[0].base.Log)
+	if got := s.manifest.renewedGeneration(); got <= lost || s.replays[0].Log != 1 {
+		t.Errorf("it starts generation %d, from log %d", got, s.replays[0].Log)
 	}
 }

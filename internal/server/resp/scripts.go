@@ -21,14 +21,14 @@ type scriptForm struct{ byDigest, readOnly bool }
 
 func scriptCommands() []handler {
 	form := func(name string, needs auth.Access, f scriptForm) handler {
-		return handler{name: name, arity: -3, needs: needs, level: shard.Level5, keys: keySpans[command.ScriptKeys], plan: f.plan}
+		return handler{name: name, arity: -3, needs: needs, keys: keySpans[command.ScriptKeys], plan: f.plan}
 	}
 	return []handler{
 		form("eval", auth.ReadWrite, scriptForm{}),
 		form("evalsha", auth.ReadWrite, scriptForm{byDigest: true}),
 		form("eval_ro", auth.ReadOnly, scriptForm{readOnly: true}),
 		form("evalsha_ro", auth.ReadOnly, scriptForm{byDigest: true, readOnly: true}),
-		{name: "script", arity: -2, needs: auth.ReadOnly, level: shard.Level5, plan: planScriptCommand},
+		{name: "script", arity: -2, needs: auth.ReadOnly, plan: planScriptCommand},
 		{name: "time", arity: 1, needs: auth.ReadOnly, run: (*conn).time},
 	}
 }

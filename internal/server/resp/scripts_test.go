@@ -146,7 +146,3 @@ func TestEachTokenHasItsOwnLoadedScripts(t *testing.T) {
 		AUTH one               => +OK
 		SCRIPT EXISTS @        => [:0]`, "@", "e0e1f9fabfc9d4800c877a703b823ac0578ff8db"))
 }
-
-func TestScriptsWaitForTheLevel(t *testing.T) {
-	newFake().connect(t).play(`EVAL "return 1" 0 => -ERR 'eval' needs feature level 5...`)
-}

@@ -183,9 +183,9 @@ func TestATokensRightsHoldInADatabase(t *testing.T) {
 
 func TestWhatIsRefusedIsCountedUnderFewNames(t *testing.T) {
 	c := newFake().connect(t)
-	c.pipeline("PFADD l 1", "pfadd l 2", "hunter2", "hunter3", "CLIENT TRACKING on", "CLIENT hunter2", "MSET a 1 b 2", "MULTI", "GET a", "GET b", "EXEC", "KEYS *", "PSUBSCRIBE *",
+	c.pipeline("PFADD l 1", "pfadd l 2", "hunter2", "hunter3", "CLIENT hunter2", "MSET a 1 b 2", "MULTI", "GET a", "GET b", "EXEC", "KEYS *",
 		"MGET"+strings.Repeat(" k", shard.MaxBatchKeys+1))
-	want := "'# Refused|refused_client:1|refused_client|tracking:1|refused_keys:1|refused_mget:1|refused_mset:1|refused_multi:1|refused_other:2|refused_pfadd:2|refused_psubscribe:1|'"
+	want := "'# Refused|refused_client:1|refused_keys:1|refused_mget:1|refused_mset:1|refused_multi:1|refused_other:2|refused_pfadd:2|'"
 	if got := strings.ReplaceAll(c.do("INFO refused"), "\r\n", "|"); got != want {
 		t.Errorf("got %s", got)
 	}
