@@ -10,7 +10,6 @@ import (
 // withACohort tells a story with a cohort of shards, whose frames have repeats.
 func withACohort(t *testing.T, nodes int, script string) {
 	t.Helper()
-	t.Parallel()
 	tell(t, fmt.Sprintf("cluster nodes=%d shards=4\n%s", nodes, script))
 }
 
