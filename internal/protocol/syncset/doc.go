@@ -96,6 +96,8 @@
 //     on. A new primary does so only if its log ends in no write that is not known to be committed. If its predecessor
 //     still runs, it first drops the writes which that one never committed. Otherwise it commits nothing. Once both
 //     members have its start entry, both serve the keys that those writes leave alone, at that entry's position.
+//   - A primary keeps a silent member for 6 s in that case, if one of them was busy and three hosts are silent. Those may
+//     be the larger side of a split, where the member is still waiting for it.
 //   - On three hosts, two members commit once the third has proved to be unreachable, without a copy or out of room.
 //   - In several regions, the members must be in two, and nobody proposes to drop the last far one. Only an operator
 //     lifts that. One secondary is beside the primary, and the other is in the nearest other region. A failed far

@@ -50,6 +50,7 @@ type roster struct {
 	settledAt      shard.Instant // When it last needed no swap.
 	lossySince     shard.Instant // Zero unless it alone loses packets.
 	yieldedAt      shard.Instant
+	busyAt         shard.Instant // When it or a member was last short of processor time.
 }
 
 // judge finds what is wrong with another node now.
@@ -57,6 +58,9 @@ func (p *primary) judge(o *other) {
 	now := p.host.Now
 	o.peer.WatchFullSize()
 	o.peer.Watch(pingEvery)
+	if p.host.Peers.Busy() || o.stage == listed && o.peer.Busy() {
+		p.busyAt = now
+	}
 	patience := shardPatience
 	switch {
 	case o.heardAt != 0:
@@ -187,7 +191,8 @@ func (p *primary) alone() bool {
 
 // spare adds the faulty members that stay for now. One leaves when a joiner takes its place
 // (S12). If none can be found, it leaves all the same, unless the set would not conform
-// without it, or it is slow and yet quick enough to join again. A primary that is alone keeps them all.
+// without it, or it is slow and yet quick enough to join again. A primary that is alone keeps them all,
+// and one that may be on the smaller side of a split keeps those that could take over.
 func (p *primary) spare(members []shard.Member) []shard.Member {
 	others := slices.DeleteFunc(slices.Clone(p.others), func(o *other) bool { return o.stage != listed })
 	slices.SortStableFunc(others, func(a, b *other) int { return cmp.Compare(a.fault, b.fault) })
@@ -201,7 +206,8 @@ func (p *primary) spare(members []shard.Member) []shard.Member {
 		if o.fault >= silent {
 			needed = forReads
 		}
-		stays := p.search.conceded < needed || o.fault == slow && o.delay.smooth < joinPatience || p.alone()
+		quickEnough := o.fault == slow && o.delay.smooth < joinPatience
+		stays := p.search.conceded < needed || quickEnough || p.alone() || p.mayYetTakeOver(o)
 		if o.fault != sound && stays && len(members) < shard.FullSet && !p.sharesHost(o.Node, members) {
 			members = append(members, o.Member)
 		}

@@ -76,6 +76,7 @@ func (s *Set) Reconfigure() {
 	s.noteOwnLog()
 	s.recallWitnesses()
 	s.settleEnlistment()
+	joined := !slices.Contains(s.seated, s.host.Self)
 	s.noteEvictions()
 	s.regions = comparison{}
 	s.joinCohort()
@@ -87,6 +88,9 @@ func (s *Set) Reconfigure() {
 	if s.term.primary != config.Primary() {
 		s.turn.begin(s.copy.Committed().Position)
 		s.term = term{primary: config.Primary(), predecessor: s.term.primary, since: s.host.Now, deposedUs: s.primary != nil}
+	}
+	if joined {
+		s.term.joinedAt = s.host.Now
 	}
 	switch s.term.from, s.term.to = config.Epoch, config.Epoch; {
 	case config.Epoch != last.to+1:

@@ -35,6 +35,7 @@ func (o *opinion) stands(now shard.Instant, other *peer.Peer) bool {
 type term struct {
 	primary     shard.Member
 	since       shard.Instant
+	joinedAt    shard.Instant // When this node last became a member within the term, or zero.
 	predecessor shard.Member
 	deposedUs   bool
 	from, to    shard.Epoch // This node has seen that primary lead in all of these.
@@ -264,7 +265,7 @@ func (s *Set) mistrustsItself(reason loss) bool {
 // has not seen enough of its delays to allow for them. With nobody to ask, it gives it the longest wait.
 func (s *Set) newToBusyPrimary() bool {
 	p := s.host.Peers.Get(s.copy.Config().Primary().Node)
-	return s.host.Now.Sub(s.adoptedAt) < peer.MaxWait && p.Busy() && p.Answers(peer.MaxWait)
+	return s.host.Now.Sub(max(s.term.since, s.term.joinedAt)) < peer.MaxWait && p.Busy() && p.Answers(peer.MaxWait)
 }
 
 // reachesRecruit reports that some other holder answers, in another region if it needs one. A member

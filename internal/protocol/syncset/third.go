@@ -1,6 +1,11 @@
 package syncset
 
-import "github.com/cascade-kv/cascade/internal/shard"
+import (
+	"slices"
+
+	"github.com/cascade-kv/cascade/internal/protocol/peer"
+	"github.com/cascade-kv/cascade/internal/shard"
+)
 
 // concession is how far a shard has given up its third disk (S12). With three hosts, one
 // death leaves no choice. With more, writes wait for a third disk however long that takes.
@@ -46,6 +51,22 @@ func (p *primary) reviewConcession() {
 		s.conceded = c
 		p.commit()
 	}
+}
+
+// mayYetTakeOver reports that a silent member may be beyond a split, with enough hosts to commit, and still be waiting for
+// this primary. A member waits for longer than readsWaitForThird only if one of the two is busy. To drop it would leave the
+// shard with two members that can commit nothing, and nobody who could take it from them.
+func (p *primary) mayYetTakeOver(o *other) bool {
+	wasBusy := p.busyAt != 0 && o.peer.HeardAt.Sub(p.busyAt) < peer.HealWait
+	if o.fault != silent || !wasBusy || p.host.Now.Sub(o.faultAt) > busyTakeoverWait {
+		return false
+	}
+	layout := p.host.Layout
+	beyond := slices.DeleteFunc(slices.Clone(layout.Keepers(p.copy.ID)), func(node shard.NodeID) bool {
+		other := p.host.Peers.Get(node)
+		return node == p.host.Self.Node || layout.Excused[node] || other.Down() || !other.Lost(choiceWait)
+	})
+	return layout.Hosts(beyond) >= shard.FullSet
 }
 
 // mayConfirm reports that what has committed is on enough disks for a writer to be told so.
