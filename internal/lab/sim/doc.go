@@ -120,8 +120,8 @@
 //     started the production planner. crash is a power loss, which after keep-notes spares the note of S9, and freeze
 //     is a pause that stops the clock too.
 //   - wipe, backup, rollback, rollback-note, rollback-layout, rewind, was-away, truncate, garble, forge, fail-disk,
-//     fill-disk, exhaust-disk, free-disk, give-up, slow-reads, backlog, flush, fsync NODES TIME [exactly]. Disks. An
-//     fsync takes from half of that time to one and a half times it.
+//     fill-disk, exhaust-disk, free-disk, give-up, slow-reads, backlog, flush, outgrow-log, fsync NODES TIME [exactly].
+//     Disks. An fsync takes from half of that time to one and a half times it.
 //   - cut, heal; one way: mute, hold, hold-live, narrow FROM TO [redials], delay, lose FROM TO PERCENT, drop FROM TO
 //     KIND[@SHARD]…; uplink NODES MB/S [all], inlet NODES MB/S; try-lanes. Links. Only after try-lanes do nodes test
 //     their live lanes for status. isolate also cuts off the store, and mend heals everything. thaw TIME heals each

@@ -37,9 +37,13 @@ var nodeCommands = map[string]func(*node){
 	"fail-disk":         func(n *node) { n.disk.failing = true },
 	"slow-reads":        func(n *node) { n.disk.slowReads = true },
 	"give-up":           func(n *node) { n.process.input(func() { n.process.core.GiveUp(0) }) },
-	"fill-disk":         func(n *node) { n.setSpace(wire.Full) },
-	"hang-reads":        func(n *node) { n.setDisk(wire.DiskStatus{Unread: time.Hour}) },
-	"exhaust-disk":      func(n *node) { n.setSpace(wire.Exhausted) },
+	"outgrow-log": func(n *node) { // All but the last entry of its log costs more than a snapshot.
+		held, _ := n.process.core.Copy(0)
+		n.process.input(func() { n.process.core.SetCheapTails(map[shard.ID]shard.Position{0: held.Committed.Position - 1}) })
+	},
+	"fill-disk":    func(n *node) { n.setSpace(wire.Full) },
+	"hang-reads":   func(n *node) { n.setDisk(wire.DiskStatus{Unread: time.Hour}) },
+	"exhaust-disk": func(n *node) { n.setSpace(wire.Exhausted) },
 	"squeeze-disk": func(n *node) {
 		n.setDisk(wire.DiskStatus{Space: wire.Exhausted, Bytes: 128 << 20, Free: 4 << 20, Spare: 1 << 20})
 	},

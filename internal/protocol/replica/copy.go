@@ -41,7 +41,8 @@ type Copy struct {
 	standstill *Standstill
 	unapplied  unapplied // As of the last one that it was offered.
 
-	need Need // Of the last snapshot.
+	need      Need           // Of the last snapshot.
+	cheapTail shard.Position // See SetCheapTail.
 
 	changed  bool
 	fetching bool // A snapshot is on its way. The copy does not change meanwhile.

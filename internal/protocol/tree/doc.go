@@ -39,6 +39,7 @@
 // A child that is behind is fed from the log, on a separate lane, under one budget for each parent. A snapshot, which
 // is a whole copy of the shard's rows, is sent only when no candidate's log reaches back far enough.
 //
+//   - An empty copy also takes one where the log is over twice the size of the shard's files, plus 8 MiB.
 //   - A copy with data takes none until a member has said that its own log is too short. After a restart the members
 //     may only be late. It does without that word only if it cannot reach them, while another source has fresh proofs.
 //   - A follower that is back from an absence makes no primary throttle writes, as long as it applies the log at twice

@@ -64,7 +64,7 @@ func (b *Branch) willing(p *peer.Peer) bool {
 func (b *Branch) onProbe(from *peer.Peer, m *wire.Probe) {
 	c := b.copy
 	c.Inform(from, wire.Control, m.Known)
-	offer := wire.Offer{Willing: b.willing(from), Proven: c.Proven(), Base: c.Base(), Committed: c.Committed().Position}
+	offer := wire.Offer{Willing: b.willing(from), Proven: c.Proven(), Base: c.OfferedBase(), Committed: c.Committed().Position}
 	// A stranger's offer takes the lane that its feed would, so it is as late as
 	// the feed would be. A child's overtakes the feed, to show what is held up.
 	lane := wire.Live
@@ -119,8 +119,9 @@ func (b *Branch) check(ch *child) bool {
 	switch {
 	case ch.unchecked.Epoch > c.Committed().Epoch && ch.unchecked.Contradicts(c.Committed()):
 		ch.gone = b.decline(ch.peer, ch.ticket, wire.Unwilling) // The child's history is the later one.
-	case ch.sent < c.Base():
-		ch.gone = b.decline(ch.peer, ch.ticket, wire.TooOld)
+	case ch.sent < c.BaseFor(ch.sent):
+		ch.peer.Send(wire.Control, c.ID, &wire.Decline{Ticket: ch.ticket, Why: wire.TooOld, Base: c.BaseFor(ch.sent)})
+		ch.gone = true
 	case ch.unchecked.Position == 0 || ch.unchecked.Position > c.Committed().Position || !c.AtHand(ch.unchecked.Position):
 	case !c.Contains(ch.unchecked):
 		why := wire.Diverged

@@ -49,6 +49,7 @@ func newSnapshots(ctx context.Context, n *node) *snapshots {
 	}
 	n.slack = n.newSlack()
 	n.tasks.Go(func() { n.slack.Run(ctx) })
+	n.tasks.Go(func() { n.weighLogs(ctx) })
 	budget := rate.NewLimiter(donorRate, donorBurst)
 	return &snapshots{
 		ctx: ctx, node: n, slots: make(chan struct{}, maxFetches), urgentSlots: make(chan struct{}, maxUrgentFetches),

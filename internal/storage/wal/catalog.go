@@ -34,6 +34,7 @@ type run struct {
 	base         shard.Point // The entries follow it.
 	last         shard.Position
 	offset, size uint32 // Of its block.
+	bytes        int64  // Of its entries, or zero if they were retired before the last start.
 }
 
 // row is a run, with what ties it to the rest of its shard's log.
@@ -65,17 +66,17 @@ func (c *catalog) encode(salt salt, trims []clearance) (file []byte, rows []row)
 	table := appendVarints(make([]byte, crc32.Size), catalogFormat, int64(salt), c.written.UnixMilli())
 	var blocks []byte
 	for _, t := range trims {
-		start, end := len(blocks), address(0)
+		start, end, bytes := len(blocks), address(0), int64(0)
 		blocks = append(blocks, make([]byte, crc32.Size)...)
 		for _, p := range t.trimmed {
 			blocks = appendVarints(blocks, int64(p.start()-end), int64(p.size))
-			end = p.end()
+			end, bytes = p.end(), bytes+int64(p.size)
 		}
 		size := len(seal(blocks[start:]))
 		table = appendVarints(table, int64(t.id))
 		table = appendPoint(appendPoint(table, t.oldBase), t.newBase)
 		table = appendVarints(table, int64(size))
-		rows = append(rows, row{run{c, t.oldBase, t.newBase.Position, uint32(start), uint32(size)}, t.id, t.newBase})
+		rows = append(rows, row{run{c, t.oldBase, t.newBase.Position, uint32(start), uint32(size), bytes}, t.id, t.newBase})
 	}
 	for i := range rows {
 		rows[i].offset += uint32(lengthBytes + len(table))
@@ -118,7 +119,7 @@ func (s *store) readTable(c *catalog) (written time.Time, rows []row, err error)
 		if id < 0 || id >= shard.MaxShards || end.Position <= base.Position || size < 0 || size > info.Size()-int64(offset) {
 			return written, nil, c.damaged()
 		}
-		rows = append(rows, row{run{c, base, end.Position, offset, uint32(size)}, shard.ID(id), end})
+		rows = append(rows, row{run{c, base, end.Position, offset, uint32(size), 0}, shard.ID(id), end})
 		offset += uint32(size)
 	}
 	if !table.whole {
