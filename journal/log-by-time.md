@@ -62,7 +62,7 @@ In the last run one write waited 547 ms during the cut, against 133 and 143 ms i
 
 ## The price
 
-- With as little data as here, 24 MB, snapshots are quicker and send a fifth of the bytes. A follower does not compare the two, and takes the log whenever there is one.
+- With as little data as here, 24 MB, snapshots are quicker and send a fifth of the bytes. A follower with data takes the log whenever there is one. Only [an empty one](bugs/emptied-node-replays-the-whole-log.md) takes the cheaper.
 - A move takes the longer log along, so that feeds can resume on the new nodes.
 - Each 8 MiB of log costs one more small file and its syncs, but only on a node that writes 256 MiB within `--keep-log`.
 - Each node takes its share of the free disk by itself. Dozens of nodes on one disk can take most of it between them, though they give it back before it counts as full.
