@@ -17,7 +17,7 @@ import (
 
 const (
 	endEvents     = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
-	watchedEvents = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
+	watchedEvents = unix.EPOLLIN | unix.EPOLLPRI | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
 	eventsAtOnce  = 256
 )
 
@@ -226,6 +226,7 @@ func (w *watcher) look() {
 func (w *watcher) notice(s *Socket, events uint32, now shard.Instant, atOnce bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.urgent = s.urgent || events&unix.EPOLLPRI != 0
 	if s.ended = s.ended || events&endEvents != 0; events&(unix.EPOLLOUT|endEvents) != 0 {
 		s.out.ready = true
 		s.out.wake()

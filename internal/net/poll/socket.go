@@ -28,6 +28,7 @@ type Socket struct {
 	users   int32  // System calls in progress. The last one closes fd, if the Socket is closed.
 	closed  bool
 	ended   bool // By the other end, of which no second event tells.
+	urgent  bool // It has had urgent data. A read stops at such a byte, so a short one does not show that no input is left.
 	habit   habit
 }
 
@@ -56,6 +57,9 @@ func (s *Socket) Park(resume func()) bool { return s.Notify(func() { Go(resume) 
 func (s *Socket) Notify(ready func()) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.urgent && !s.in.ready {
+		s.in.ready, s.in.readySince = true, s.in.triedSince
+	}
 	if s.closed || s.ended || !s.in.deadline.IsZero() || s.in.ready && s.hasInput() {
 		return false
 	}
