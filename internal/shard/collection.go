@@ -40,7 +40,13 @@ type Walk struct {
 	Edge    []byte
 	Reverse bool
 	Expect  int // About how many will be taken.
+	// Passed, if set, is charged for the deleted and hidden rows that the walk passes, with no lock held.
+	// The walk ends once it returns false.
+	Passed func(rows int) bool
 }
+
+// Pass charges some rows that the walk does not show, and reports whether it may go on.
+func (w *Walk) Pass(rows int) bool { return w.Passed == nil || w.Passed(rows) }
 
 // MaxElementNameBytes leaves a member as long as a key, behind a sorted set's mark and score.
 const MaxElementNameBytes = MaxKeyBytes + 1 + 8

@@ -128,6 +128,35 @@ func (c *codec) point(p *shard.Point) {
 	number(c, &p.Hash)
 }
 
+// MaxEntryBytes bounds an entry of a log. It leaves room for a full frame before its message, and for a page of other entries in that.
+const MaxEntryBytes = MaxFrameBytes - 4*FullFrameBytes
+
+// Release f1b2a065 could commit a larger entry. Such a one is sent alone, in a frame of its own.
+
+func isOversized(e shard.Entry) bool { return len(e.Bytes()) > MaxEntryBytes }
+
+// Sendable returns the first entries of a page that fit one message. Only the page's last entry may be large.
+func Sendable(page []shard.Entry) []shard.Entry {
+	if last := len(page) - 1; last > 0 && isOversized(page[last]) {
+		return page[:last]
+	}
+	return page
+}
+
+// NeedsOwnFrame reports that a message with these entries must not follow another in its frame.
+func NeedsOwnFrame(entries []shard.Entry) bool { return len(entries) > 0 && isOversized(entries[0]) }
+
+// EntriesIn returns those that a message carries.
+func EntriesIn(m Message) []shard.Entry {
+	switch m := m.(type) {
+	case *Append:
+		return m.Entries
+	case *Feed:
+		return m.Entries
+	}
+	return nil
+}
+
 // MaxEntries bounds the entries in one message.
 const MaxEntries = 1 << 16
 

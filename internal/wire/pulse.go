@@ -116,7 +116,7 @@ func (p *Pulse) SetStatus(status NodeStatus) {
 		p.AddCopy(c)
 	}
 	status.Store.Rebuilding = status.Rebuilding()
-	status.Copies, status.Counts = nil, Counts{Alarms: status.Counts.Alarms}
+	status.Copies, status.Counts = nil, Counts{Alarms: status.Counts.Alarms, Bugs: status.Counts.Bugs}
 	p.Status, p.Leaving, p.Alarms, p.Memory = &status, status.Leaving, status.Counts.Alarms, status.Memory
 }
 

@@ -101,6 +101,7 @@ type Counts struct {
 	Takeovers    uint64 `json:"takeovers"`
 	Evictions    uint64 `json:"evictions"`
 	Alarms       uint64 `json:"alarms"`
+	Bugs         uint64 `json:"bugs,omitempty"` // Requests whose evaluation has panicked.
 }
 
 // CopyStatus describes one shard on one node.

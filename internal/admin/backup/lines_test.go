@@ -85,7 +85,7 @@ func TestABadLineIsNamedAndEndsTheInput(t *testing.T) {
 		{`{"key":"k","type":"stream","members":[{"name":"entry 1-0","value":"*2\r\n$1\r\na\r\n"}]}`, `a "stream" has no member`},
 		{`{"key":"k","type":"stream","members":[{"name":"pending 9:g 1-0","value":""}]}`, `a "stream" has no member`},
 		{`{"key":"k","type":"list","members":[{"value":"a"}]}`, `has a "place" and a "value"`},
-		{`{"key":"k","type":"list","members":[{"place":9007199254740993,"value":"a"}]}`, `a "place" is a whole number within`},
+		{`{"key":"k","type":"list","members":[{"place":18014398509481985,"value":"a"}]}`, `a "place" is a whole number within`},
 		{`{"key":"k","type":"list","members":[{"place":1,"value":"a"},{"place":1,"value":"b"}]}`, `member 2: the name or place "1" is given twice`},
 		{`{"key":"k","type":"set","members":[{"name":"a","place":1}]}`, `only a member of a "list"`},
 		{`{"key":"k","type":"set","members":[]}`, "not empty"},

@@ -146,6 +146,10 @@ func (s *Survey) examineProcess(f *findings, node shard.NodeID, addr string) {
 		f.add(finding{Warning, NeedsAttention, "holds another history of " + Named("shard", status.Store.Unkept) + ", and cannot save it",
 			"The copy stays as it is until then. Free or add space; the node's log has the error."}, node)
 	}
+	if status != nil && status.Counts.Bugs > 0 {
+		f.add(finding{Warning, NeedsAttention, "has refused a request that met a bug in Cascade",
+			"The request had no effect. Report the bug with the stack in the node's log. A restart clears this warning."}, node)
+	}
 	if status != nil && status.Counts.Alarms > 0 {
 		f.add(finding{Warning, DamagedCopy, "raised an alarm since it started", "Read the node's log, and check its disk."}, node)
 	}

@@ -33,7 +33,7 @@ func modelScript(after rows, op shard.Op, position shard.Position) (sum int64) {
 }
 
 // EachKey implements replica.State.
-func (s diskState) EachKey(id shard.ID, prefix []byte, visit func(shard.Row) bool) error {
+func (s diskState) EachKey(id shard.ID, prefix []byte, _ func(int) bool, visit func(shard.Row) bool) error {
 	all := s.states[id].rows
 	for _, key := range slices.Sorted(maps.Keys(all)) {
 		row := all[key]

@@ -26,6 +26,7 @@ func (w *writeWorkers) StartWork(work replica.Work) {
 		begin, takes = max(begin, w.longFreeAt), takes+longWorkTime
 		w.longFreeAt = begin.add(takes)
 	}
+	c.reads.works++
 	c.logf("%s shard %d: gives a write to a worker, for %v", p.node.ID, work.Shard, takes)
 	c.at(begin.add(c.reads.upTo(takes)), func() {
 		if p.alive() {
@@ -41,6 +42,7 @@ type coldReads struct {
 	misses float64 // The chance that a row or an element is not in memory.
 	// A worker takes quickest for a write, and up to spread more.
 	quickest, spread time.Duration
+	works            int // How many writes workers have been given.
 }
 
 // chillReads makes rows cold in three of four random runs.

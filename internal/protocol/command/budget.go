@@ -32,6 +32,10 @@ const (
 	// extremeNumberVisits are for a number too small or too large for a normal float64, which strconv takes digit by digit.
 	extremeNumberVisits = 4
 
+	// RowsPerVisit of the deleted or hidden rows that a walk passes take as long as a visit. Those have an allowance of
+	// their own, which is as long as that for visits. So a write may remove as many members as it may visit.
+	RowsPerVisit = 16
+
 	// visitsPerLook lie between two calls of Budget.Abandoned.
 	visitsPerLook = 4096
 )
@@ -42,7 +46,9 @@ type account struct {
 	visits    int // Negative once the request has stopped.
 	nextLook  int // The value of visits at which Abandoned is asked.
 	heldBytes int
+	passed    int // Deleted and hidden rows.
 	abandoned bool
+	outer     *account // The request's own, while this one is a shortcut's.
 }
 
 // Begin starts a request.
@@ -57,7 +63,7 @@ func (a *account) Stopped() bool { return a.visits < 0 }
 func (a *account) Abandoned() bool { return a.abandoned }
 
 // Spent returns the request's visits so far. One that has stopped has spent them all.
-func (a *account) Spent() int { return a.budget.Visits - a.visits }
+func (a *account) Spent() int { return a.budget.Visits - a.visits + a.passed/RowsPerVisit }
 
 // Stop ends a request that has passed a limit.
 func (a *account) Stop() { a.visits = -1 }
@@ -66,9 +72,32 @@ func (a *account) Stop() { a.visits = -1 }
 func (a *account) spend(visits int) bool {
 	if a.visits -= visits; a.visits <= a.nextLook && !a.Stopped() {
 		a.nextLook = a.visits - visitsPerLook
-		if a.abandoned = a.budget.Abandoned != nil && a.budget.Abandoned(); a.abandoned {
+		a.look()
+	}
+	return !a.Stopped()
+}
+
+func (a *account) look() {
+	if a.abandoned = a.budget.Abandoned != nil && a.budget.Abandoned(); a.abandoned {
+		a.Stop()
+	}
+}
+
+// Pass charges some deleted or hidden rows, and reports whether the command may go on. A shortcut's are charged to its request.
+func (a *account) Pass(rows int) bool {
+	if a.outer != nil {
+		if !a.outer.Pass(rows) {
 			a.Stop()
 		}
+		return !a.Stopped()
+	}
+	const rowsPerLook = visitsPerLook * RowsPerVisit
+	before := a.passed
+	a.passed += rows
+	if a.passed/RowsPerVisit > a.budget.Visits {
+		a.Stop()
+	} else if before/rowsPerLook != a.passed/rowsPerLook && !a.Stopped() {
+		a.look()
 	}
 	return !a.Stopped()
 }
@@ -77,11 +106,13 @@ func (a *account) spend(visits int) bool {
 func (a *account) visit() bool { return a.spend(1) }
 
 // aside runs a shortcut on visits of its own, whose number the request's own visits bound.
-func (a *account) aside(visits int, shortcut func()) {
-	own := *a
-	a.Begin(Budget{Visits: visits})
+// A shortcut has no shortcut of its own.
+func (r *Runner) aside(visits int, shortcut func()) {
+	r.own = r.account
+	r.Begin(Budget{Visits: visits})
+	r.outer = &r.own
 	shortcut()
-	*a = own
+	r.account = r.own
 }
 
 // itemOverhead is about what a reply, or a list of picks, spends on a member beside its bytes.

@@ -17,11 +17,11 @@ type Call struct {
 // Parse takes a command as Redis does, with its name first. The Call refers to the words.
 func Parse(words [][]byte) (Call, *wire.Refusal) {
 	if len(words) == 0 {
-		return Call{}, errUnknown(nil)
+		return Call{}, ErrUnknown(nil)
 	}
 	c := Named(words[0])
 	if c == nil {
-		return Call{}, errUnknown(words[0])
+		return Call{}, ErrUnknown(words[0])
 	}
 	return c.Split(words[1:])
 }

@@ -30,8 +30,10 @@ const (
 	floorBytes = deadlineBytes + 4
 	// timedBit marks the hash in the name of a field that has a lifetime.
 	timedBit nameHash = 1
-	// maxLapsedFields are removed by one evaluation.
-	maxLapsedFields = 256
+	// One evaluation removes fewestLapsedFields, or one for each visitsPerLapsedField of its budget if that is more.
+	// It adds to their entry only until that has maxLapsedBytes, which the heads of a write's own keys do not reach.
+	fewestLapsedFields, visitsPerLapsedField = 256, 16
+	maxLapsedBytes                           = 2 << 20
 )
 
 // timedHead is the head of such a hash.
@@ -173,32 +175,39 @@ func (c *collection) deleteElements(f field) {
 }
 
 // lapse removes the fields that are due from a hash, and returns the row that is left. If they are too many, the evaluation is Unfinished.
-func (e *evaluation) lapse(key []byte, h timedHead) shard.Row {
+// A hash whose first field has been renewed only gets a later floor. Nobody can see that, so it is left to the sweep once the entry is full.
+func (e *evaluation) lapse(key []byte, version shard.Position, h timedHead) shard.Row {
 	if e.unfinished {
 		return shard.Row{}
 	}
 	var effects []shard.Effect
 	walk := shard.Walk{Prefix: placePrefix, Edge: append([]byte{placeMark}, h.floor...), Expect: 2}
+	mostFields := max(fewestLapsedFields, e.runner.budget.Visits/visitsPerLapsedField)
 	h.floor = nil
 	e.log.Walk(key, walk, func(name, value []byte) bool {
 		at := deadlineIn(name[1:])
-		if at > e.now.Earliest || e.lapsedFields == maxLapsedFields {
+		if at > e.now.Earliest || e.lapsedFields >= mostFields || e.lapsedBytes >= maxLapsedBytes {
 			h.floor, e.unfinished = bytes.Clone(name[1:][:floorBytes]), at <= e.now.Earliest
 			return false
 		}
 		both := field{item{name: value}, at}.effects(shard.DeleteElement, key)
 		effects = append(effects, both[:]...)
 		e.lapsedFields++
+		e.lapsedBytes += len(both[0].Key) + len(both[1].Key)
 		h.size--
 		return h.size > 0
 	})
 	e.runner.spend(len(effects) / 2)
+	if len(effects) == 0 && e.lapsedBytes >= maxLapsedBytes && !e.unfinished {
+		return RowAfter(h.effect(key), version)
+	}
 	if h.size > 0 {
 		effects = append(effects, h.effect(key))
 	} else {
 		effects = []shard.Effect{Clear(key), {Kind: shard.Delete, Key: key}}
 	}
-	e.lapsed = append(e.lapsed, effects...)
+	const headBytes = 64
+	e.lapsed, e.lapsedBytes = append(e.lapsed, effects...), e.lapsedBytes+len(key)+headBytes
 	if e.unfinished {
 		return shard.Row{}
 	}

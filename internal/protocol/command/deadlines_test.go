@@ -19,7 +19,7 @@ func (c *collections) log(effects []shard.Effect) {
 // writeAt does as a primary does at some time. It returns the reply's words, and how many entries of lapsed fields came first.
 func (c *collections) writeAt(at shard.WallTime, command string) (reply string, lapses int) {
 	call, _ := Parse(bytes.Fields([]byte(command)))
-	for s := new(Scratch); ; lapses++ {
+	for s := (&Scratch{Visits: fewestLapsedFields * visitsPerLapsedField}); ; lapses++ {
 		effects, outcome := s.Evaluate([]shard.Op{call.Op(shard.RESP2)}, c, c.last.Position+1, walltime.Exactly(at))
 		c.log(s.Lapsed)
 		if s.Unfinished {
@@ -67,7 +67,7 @@ func TestAFieldLastsUntilItsDeadline(t *testing.T) {
 }
 
 func TestManyFieldsExpireInPieces(t *testing.T) {
-	const fields = 4*maxLapsedFields + 1
+	const fields = 4*fewestLapsedFields + 1
 	c := newCollections()
 	c.writeAt(1, "hset h kept v")
 	for i := range fields {

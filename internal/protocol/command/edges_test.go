@@ -9,98 +9,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cascade-kv/cascade/internal/lab/forms"
 	"github.com/cascade-kv/cascade/internal/protocol/walltime"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
-
-// forms has each command's arguments. A word in capitals is drawn from edges. The words between brackets are repeated.
-var forms = map[string]string{
-	"hlen hgetall hkeys hvals scard smembers zcard":        "KEY",
-	"hget hexists hstrlen sismember zscore zrank zrevrank": "KEY NAME",
-	"hdel hmget sadd srem smismember zrem zmscore":         "KEY [ NAME ]",
-	"sinter sunion sdiff":                                  "[ KEY ]",
-	"sinterstore sunionstore sdiffstore":                   "TARGET [ KEY ]",
-	"sintercard zintercard zdiff":                          "REPEATS [ KEY ]",
-	"zinter zunion":                                        "REPEATS [ KEY ] weights [ SCORE ] withscores",
-	"zinterstore zunionstore":                              "TARGET REPEATS [ KEY ] weights [ SCORE ]",
-	"zdiffstore":                                           "TARGET REPEATS [ KEY ]",
-	"hscan sscan zscan":                                    "KEY 0 match PATTERN count COUNT",
-	"spop srandmember zpopmin zpopmax":                     "KEY COUNT",
-	"hrandfield":                                           "KEY COUNT withvalues",
-	"zrandmember":                                          "KEY COUNT withscores",
-	"hset hmset":                                           "KEY [ NAME VALUE ]",
-	"hsetnx":                                               "KEY NAME VALUE",
-	"hincrby":                                              "KEY NAME COUNT",
-	"hincrbyfloat":                                         "KEY NAME FLOAT",
-	"smove":                                                "KEY TARGET NAME",
-	"zadd":                                                 "KEY [ SCORE NAME ]",
-	"zincrby":                                              "KEY SCORE NAME",
-	"zmpop":                                                "REPEATS [ KEY ] max count COUNT",
-	"zrange zrevrange zremrangebyrank":                     "KEY COUNT COUNT",
-	"zrangestore":                                          "TARGET KEY COUNT COUNT",
-	"zcount zremrangebyscore":                              "KEY SCORE SCORE",
-	"zrangebyscore zrevrangebyscore":                       "KEY SCORE SCORE withscores limit COUNT COUNT",
-	"zlexcount zremrangebylex zrangebylex zrevrangebylex": "KEY END END",
-	"bzpopmin bzpopmax blpop brpop":                       "[ KEY ] 0",
-	"bzmpop":                                              "0 REPEATS [ KEY ] max count COUNT",
-
-	"llen":                      "KEY",
-	"lpush rpush lpushx rpushx": "KEY [ VALUE ]",
-	"lpop rpop lindex":          "KEY COUNT",
-	"lrange ltrim":              "KEY COUNT COUNT",
-	"lset lrem":                 "KEY COUNT VALUE",
-	"linsert":                   "KEY before NAME VALUE",
-	"lpos":                      "KEY VALUE rank COUNT count COUNT",
-	"lmove":                     "KEY TARGET left right",
-	"blmove":                    "KEY TARGET left right 0",
-	"rpoplpush":                 "KEY TARGET",
-	"brpoplpush":                "KEY TARGET 0",
-	"lmpop":                     "REPEATS [ KEY ] left count COUNT",
-	"blmpop":                    "0 REPEATS [ KEY ] left count COUNT",
-	"cs.lput":                   "KEY [ COUNT VALUE ]",
-	"cs.ldel":                   "KEY [ COUNT ]",
-	"xlen":                      "KEY",
-	"xadd":                      "KEY maxlen COUNT * [ NAME VALUE ]",
-	"xtrim":                     "KEY maxlen COUNT",
-	"xdel cs.xdel":              "KEY [ ID ]",
-	"xsetid":                    "KEY ID",
-	"xrange xrevrange":          "KEY ID ID count COUNT",
-	"xgroup":                    "create KEY NAME ID",
-	"xread cs.xpin":             "count COUNT streams [ KEY ] [ ID ]",
-	"xreadgroup":                "group g NAME count COUNT streams [ KEY ] [ > ]",
-	"xack":                      "KEY g [ ID ]",
-	"xclaim":                    "KEY g NAME 0 [ ID ] force",
-	"xautoclaim":                "KEY g NAME 0 ID count COUNT",
-	"xpending":                  "KEY g ID ID COUNT",
-	"xinfo":                     "stream KEY full count COUNT",
-	"cs.xput":                   "KEY [ state VALUE ]",
-	"cs.xscan":                  "KEY 0 count COUNT",
-	"cs.lscan":                  "KEY 0 count COUNT",
-
-	"get strlen getdel incr decr type ttl pttl expiretime pexpiretime persist": "STRING",
-	"bitop":       "xor TARGET [ STRING ]",
-	"bitfield":    "STRING [ incrby i64 COUNT COUNT ]",
-	"bitfield_ro": "STRING [ get u63 COUNT ]",
-	"hgetdel hpersist httl hpttl hexpiretime hpexpiretime": "KEY fields REPEATS [ NAME ]",
-	"hexpire hpexpire hexpireat hpexpireat":                "KEY COUNT fields REPEATS [ NAME ]",
-	"hgetex":                                               "KEY px COUNT fields REPEATS [ NAME ]",
-	"hsetex":                                               "KEY px COUNT fields REPEATS [ NAME VALUE ]",
-	"cs.hput":                                              "KEY [ NAME VALUE COUNT ]",
-	"rename renamenx copy":                                 "STRING TARGET",
-	"getrange substr bitcount":                             "STRING COUNT COUNT",
-	"bitpos":                                               "STRING 1 COUNT COUNT",
-	"memory":                                               "usage STRING samples COUNT",
-	"getbit":                                               "STRING COUNT",
-	"setbit":                                               "STRING COUNT 1",
-	"setrange":                                             "STRING COUNT VALUE",
-	"incrbyfloat":                                          "STRING FLOAT",
-	"mget exists del unlink touch":                         "[ STRING ]",
-	"set setnx getset append delifeq":                      "STRING VALUE",
-	"setex psetex":                                         "STRING COUNT VALUE",
-	"getex":                                                "STRING px COUNT",
-	"mset msetnx":                                          "[ STRING VALUE ]",
-	"incrby decrby expire pexpire expireat pexpireat": "STRING COUNT",
-}
 
 func padded(word string) string { return word + strings.Repeat("x", shard.MaxKeyBytes-1-len(word)) }
 
@@ -119,23 +31,6 @@ var edges = map[string][]string{
 	"PATTERN": {"*", "*1*", "*" + strings.Repeat("x", 500) + "y", "*[" + strings.Repeat("y", shard.MaxValueBytes-3) + "]"},
 }
 
-func formOf(name string) (string, bool) {
-	for names, form := range forms {
-		if slices.Contains(strings.Fields(names), name) {
-			return form, true
-		}
-	}
-	return "", false
-}
-
-// initialOf returns the first letter of the keys that suit a command.
-func initialOf(name string) string {
-	if name = strings.TrimPrefix(strings.TrimPrefix(name, "cs."), "b"); strings.IndexAny(name, "hsxz") == 0 {
-		return name[:1]
-	}
-	return "l"
-}
-
 // drawWords returns a command of at most the largest size.
 func drawWords(random *rand.Rand, name, form string) (words [][]byte, size int) {
 	drawn := strings.Fields(form)
@@ -144,7 +39,7 @@ func drawWords(random *rand.Rand, name, form string) (words [][]byte, size int) 
 			drawn[i] = all[random.IntN(len(all))]
 		}
 		if word == "KEY" {
-			drawn[i] = initialOf(name) + drawn[i]
+			drawn[i] = forms.InitialOf(name) + drawn[i]
 		}
 	}
 	repeats, longest := []int{1, 2, 999, 3990}[random.IntN(4)], slices.MaxFunc(drawn, func(a, b string) int { return len(a) - len(b) })
@@ -152,23 +47,8 @@ func drawWords(random *rand.Rand, name, form string) (words [][]byte, size int) 
 	if repeated := slices.Index(drawn, "]") - slices.Index(drawn, "[") - 1; repeated > 2 {
 		repeats = min(repeats, shard.MaxCommandWords/repeated-2)
 	}
-	add := func(some []string, repetition int) {
-		for _, word := range some {
-			word = strings.Replace(strings.Replace(word, "#", fmt.Sprint(repetition), 1), "REPEATS", fmt.Sprint(repeats), 1)
-			words, size = append(words, []byte(word)), size+len(word)+1
-		}
-	}
-	add([]string{name}, 0)
-	for from := slices.Index(drawn, "["); from >= 0; from = slices.Index(drawn, "[") {
-		to := slices.Index(drawn, "]")
-		add(drawn[:from], 0)
-		for i := range repeats {
-			add(drawn[from+1:to], i)
-		}
-		drawn = drawn[to+1:]
-	}
-	add(drawn, 0)
-	return words, size
+	words = forms.Spell(name, drawn, repeats)
+	return words, len(bytes.Join(words, []byte(" "))) + 1
 }
 
 // counted is a Log that allocates next to nothing, and counts the elements that it is asked for.
@@ -274,7 +154,7 @@ func TestEveryCommandKeepsToItsBudgetAtTheEdgesOfItsLimits(t *testing.T) {
 		if command.RunsScript() || command.Keys == WholeDatabase {
 			continue // They need a server. Packages script and resp test their limits.
 		}
-		form, known := formOf(command.Name)
+		form, known := forms.Of(command.Name)
 		wellFormed := false
 		for range draws {
 			words, size := drawWords(random, command.Name, form)

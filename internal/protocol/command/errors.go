@@ -31,7 +31,8 @@ func ErrLevel(name string, needs shard.Level) *wire.Refusal {
 	return invalid("'%s' needs feature level %d; `cascade status` says what the cluster waits for", name, needs)
 }
 
-func errUnknown(name []byte) *wire.Refusal {
+// ErrUnknown refuses a name that is no command.
+func ErrUnknown(name []byte) *wire.Refusal {
 	return invalid("%.32q is no command on keys that Cascade has", name)
 }
 

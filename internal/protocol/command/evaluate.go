@@ -33,15 +33,18 @@ type evaluation struct {
 	final    int            // So many effects are those of other callers, and must not be replaced.
 	lookedUp int            // Bytes of values.
 	due      []shard.Row
-	size     int // Of the effects.
+	isDue    map[string]bool // By the keys of those.
+	size     int             // Of the effects.
 
 	lapsed       []shard.Effect // See Scratch.
 	lapsedAt     [][2]int       // Where effects has those too, so that lookups see them.
 	lapsedFields int
+	lapsedBytes  int
 	unfinished   bool
 
 	runner   *Runner
-	reply    []byte // Of the present op.
+	op       int    // The index of the present op.
+	reply    []byte // Of that op.
 	elements Patch  // What effects[:patched] do.
 	patched  int
 
@@ -61,9 +64,11 @@ type Scratch struct {
 	evaluation evaluation
 	runner     Runner
 	Scripting  Scripting
+	OnBug      OnBug
 	Sparing    bool // See shard.MaxSparingReplyBytes.
 	// Visits, unless it is zero, takes the place of shard.MaxWriteVisits.
-	Visits int
+	Visits    int
+	Abandoned func() bool // See Budget.
 	// Due has the Key and Type of the rows that the last write took as absent because they were due.
 	Due []shard.Row
 	// Lapsed removes the fields that the last write found due. It must be logged before that write's own effects.
@@ -74,11 +79,15 @@ type Scratch struct {
 
 // Evaluate returns the effects and the outcome of ops, as the entry at position. They last until its next call.
 // A write that fails has no effects. Only ops that need a key's row look it up, and to them a key that is due is absent.
-func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now walltime.Span) ([]shard.Effect, shard.Outcome) {
+func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now walltime.Span) (effects []shard.Effect, outcome shard.Outcome) {
 	e := &s.evaluation
+	defer s.OnBug.Catch(func() {
+		effects, outcome = nil, failedByBug(e.op)
+		s.runner, s.Due, s.Lapsed, s.Unfinished = Runner{}, nil, nil, false
+	})
 	*e = evaluation{log: log, position: position, now: now, effects: slices.Grow(s.effects[:0], len(ops)), runner: &s.runner}
 	budget := WriteBudget()
-	budget.Visits = cmp.Or(s.Visits, budget.Visits)
+	budget.Visits, budget.Abandoned = cmp.Or(s.Visits, budget.Visits), s.Abandoned
 	s.runner.Begin(budget)
 	s.runner.Clock, s.runner.Scripting = e, s.Scripting
 	s.runner.Seed(uint64(position), uint64(now.Latest))
@@ -86,7 +95,7 @@ func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now
 	var replies [][]byte
 	replyBytes := 0
 	for i := range ops {
-		e.reply = nil
+		e.op, e.reply = i, nil
 		result, failure := e.run(&ops[i])
 		s.Due, s.Lapsed, s.Unfinished = e.due, e.lapsed, e.unfinished
 		replyBytes += len(e.reply)
@@ -137,11 +146,12 @@ func NamesTime(op *shard.Op) bool {
 }
 
 // MaySetLifetime reports that an op runs a command which may give a key a deadline.
-func MaySetLifetime(op *shard.Op) bool {
+func MaySetLifetime(op *shard.Op) (may bool) {
 	c := Of(op)
 	if c == nil || !c.Has(Timed) || !c.Has(Writes) {
 		return false
 	}
+	defer OnBug(func(error) {}).Catch(func() { may = true }) // The op's evaluation makes the same plan, and reports the bug.
 	words, further, _, ok := shard.Command(op.Value).Unpack([][]byte{op.Key})
 	return !ok || !c.fits(1+further, len(words)-2-further) || Call{c, words[:1+further], words[2+further:]}.maySetLifetime()
 }
@@ -202,9 +212,9 @@ func (e *evaluation) holds(op *shard.Op, row shard.Row) bool {
 	switch op.If {
 	case shard.IfVersion:
 		watched := op.Kind == shard.OpCheck && op.Number != 0 // See shard.Unchanged.
-		return row.Version == op.Version && (!watched || !e.log.DeletedFrom(op.Key, shard.Position(op.Number)))
+		return row.Version == op.Version && (!watched || !e.deletedFrom(op.Key, shard.Position(op.Number)))
 	case shard.IfStillAbsent:
-		return !row.Exists() && !e.log.DeletedFrom(op.Key, op.Version+1)
+		return !row.Exists() && !e.deletedFrom(op.Key, op.Version+1)
 	case shard.IfExists:
 		return row.Exists()
 	case shard.Always:
@@ -214,6 +224,11 @@ func (e *evaluation) holds(op *shard.Op, row shard.Row) bool {
 	default:
 		return row.Exists() && allowsDeadline(op.If, row.ExpiresAt, e.deadline(op))
 	}
+}
+
+// deletedFrom is that of the log, after the deletes of due keys that will precede the write's entry.
+func (e *evaluation) deletedFrom(key []byte, from shard.Position) bool {
+	return e.isDue[string(key)] || e.log.DeletedFrom(key, from)
 }
 
 // allowsDeadline tests a condition on the present deadline of a key or a field, which is zero if it has none.
@@ -272,10 +287,20 @@ func (e *evaluation) Row(key []byte) shard.Row {
 		return row
 	}
 	if head, timed := timedHeadOf(row); timed && (head.keyDeadline == 0 || head.keyDeadline > e.now.Earliest) {
-		return e.lapse(key, head)
+		return e.lapse(key, row.Version, head)
 	}
-	e.due = append(e.due, shard.Row{Key: key, Type: row.Type})
+	e.noteDue(key, row.Type)
 	return shard.Row{}
+}
+
+// noteDue has a key deleted once, however often the write looks at it.
+func (e *evaluation) noteDue(key []byte, t shard.Type) {
+	if e.isDue == nil {
+		e.isDue = map[string]bool{}
+	}
+	if !e.isDue[string(key)] {
+		e.isDue[string(key)], e.due = true, append(e.due, shard.Row{Key: key, Type: t})
+	}
 }
 
 func (e *evaluation) index() {

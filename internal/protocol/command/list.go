@@ -28,9 +28,9 @@ var listPrefix = []byte{listMark}
 // listPlace is where a value lies in its list.
 type listPlace int64
 
-// MaxListPlace bounds the places that a restore may give, in both directions. JSON holds those exactly, and no
-// number of pushes takes one from there to an overflow.
-const MaxListPlace = 1 << 53
+// MaxListPlace bounds a list's places in both directions, for writes and restores alike. Pushes alone never get there.
+// A write that would pass it, after an import or cs.lput, is too large. Release f1b2a065 could store places just beyond half of it.
+const MaxListPlace = 1 << 54
 
 func (p listPlace) appendName(dst []byte) []byte {
 	return binary.BigEndian.AppendUint64(append(dst, listMark), uint64(p)^signBit)
@@ -117,6 +117,10 @@ func (l *list) save() {
 	r := l.runner
 	if l.size == 0 {
 		Delete(l.key, l.large, r.store.Apply)
+		return
+	}
+	if l.first < -MaxListPlace || l.last > MaxListPlace {
+		r.Stop()
 		return
 	}
 	head := shard.Effect{Kind: shard.Put, Key: l.key, Type: shard.TypeList, ExpiresAt: l.expiresAt}

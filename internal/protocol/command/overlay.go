@@ -61,6 +61,9 @@ func (o *Overlay) Changes(database shard.Database, applied shard.Position, pendi
 	return names, o.tags[string(database.Tag())] > 0
 }
 
+// Keys returns how many keys Changes has gone through.
+func (o *Overlay) Keys() int { return len(o.rows) }
+
 // Elements is Lookup for the elements of large collections.
 func (o *Overlay) Elements(applied shard.Position, pending []shard.Entry) *Patch {
 	o.reflect(applied, pending)

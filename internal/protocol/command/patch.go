@@ -104,7 +104,8 @@ func (p *Patch) Walk(beneath Elements, key []byte, w shard.Walk, visit func(name
 		return
 	}
 	m := merger{patched: c, walk: w, visit: visit, more: true}
-	if m.start(); !c.cleared {
+	m.start()
+	if m.more && !c.cleared {
 		beneath.Walk(key, w, m.offer)
 	}
 	for m.more && m.next != nil {
@@ -143,6 +144,10 @@ func (m *merger) moveTo(n *patchNode) {
 			m.next = nil
 			return
 		}
+		if !m.walk.Pass(1) {
+			m.more = false
+			return
+		}
 	}
 }
 
@@ -160,7 +165,12 @@ func (m *merger) precedes(a, b []byte) bool {
 
 func (m *merger) takeOwn() {
 	n := m.next
-	if m.more = !n.found || m.visit(n.name, n.value); m.more {
+	if n.found {
+		m.more = m.visit(n.name, n.value)
+	} else {
+		m.more = m.walk.Pass(1)
+	}
+	if m.more {
 		m.moveTo(m.after(n))
 	}
 }

@@ -16,6 +16,17 @@ type Source interface {
 	Walk(key []byte, w shard.Walk, visit func(name, value []byte) bool)
 }
 
+// chargedSource is the only way in which a command reads, so none can walk past deleted rows for free.
+type chargedSource struct {
+	Source
+	pass func(rows int) bool
+}
+
+func (s *chargedSource) Walk(key []byte, w shard.Walk, visit func(name, value []byte) bool) {
+	w.Passed = s.pass
+	s.Source.Walk(key, w, visit)
+}
+
 // Store is a Source that shows the effects which it is given.
 type Store interface {
 	Source
@@ -33,16 +44,19 @@ type Clock interface {
 }
 
 // Runner runs commands one after the other, in the same memory. Each request starts with Begin.
+// It must not be copied once it has run one.
 type Runner struct {
 	account
 
 	// Clock serves the commands that are Timed.
 	Clock     Clock
 	Scripting Scripting
+	OnBug     OnBug // For Query.
 	// Varies says that the last command drew members at random, or used the time or other keys, so that the same one may have another reply.
 	Varies bool
 
-	source Source
+	own    account // See aside.
+	source chargedSource
 	store  Store // Nil for a query.
 	random rand.PCG
 	out    reply
@@ -75,14 +89,19 @@ func (r *Runner) room(bytes int) []byte {
 func (r *Runner) Seed(a, b uint64) { r.random.Seed(a, b) }
 
 // Query runs a command that only reads. Its reply lasts until the next command. A refusal is in the reply too.
-func (r *Runner) Query(source Source, key []byte, command shard.Command) ([]byte, *wire.Refusal) {
-	r.source, r.store = source, nil
+func (r *Runner) Query(source Source, key []byte, command shard.Command) (reply []byte, refusal *wire.Refusal) {
+	clock := r.Clock // A script replaces it.
+	defer r.OnBug.Catch(func() {
+		*r = Runner{account: r.account, Clock: clock, Scripting: r.Scripting, OnBug: r.OnBug, Varies: true, random: r.random}
+		reply, refusal = replyToBug(), errBug
+	})
+	r.source.Source, r.store = source, nil
 	return r.run(key, command)
 }
 
 // Change is Query for any command. One that is refused has had no effect.
 func (r *Runner) Change(store Store, key []byte, command shard.Command) ([]byte, *wire.Refusal) {
-	r.source, r.store = store, store
+	r.source.Source, r.store = store, store
 	return r.run(key, command)
 }
 
@@ -90,6 +109,9 @@ func (r *Runner) Change(store Store, key []byte, command shard.Command) ([]byte,
 const keptBytes = 64 << 10
 
 func (r *Runner) run(key []byte, command shard.Command) ([]byte, *wire.Refusal) {
+	if r.source.pass == nil {
+		r.source.pass = r.Pass
+	}
 	r.out.Buf, r.heldBytes, r.Varies = r.out.Buf[:0], 0, false
 	refusal := r.dispatch(key, command)
 	if refusal != nil {
@@ -100,7 +122,7 @@ func (r *Runner) run(key []byte, command shard.Command) ([]byte, *wire.Refusal) 
 	clear(r.words)
 	r.picked.reset()
 	r.list.reset()
-	r.source, r.store, r.first = nil, nil, collection{}
+	r.source.Source, r.store, r.first = nil, nil, collection{}
 	if cap(answer) > keptBytes {
 		r.out.Buf = nil
 	}
@@ -116,7 +138,7 @@ func (r *Runner) dispatch(key []byte, command shard.Command) *wire.Refusal {
 	call := Call{byName[string(name)], words[:1+further], words[2+further:]}
 	switch {
 	case call.Command == nil:
-		return errUnknown(name)
+		return ErrUnknown(name)
 	case !call.fits(len(call.Keys), len(call.Arguments)):
 		return ErrArity(call.Name)
 	}

@@ -270,7 +270,7 @@ func putStreamMembers(r *Runner) *wire.Refusal {
 // put takes no name for the state.
 func (s *stream) put(name, value []byte) {
 	if name == nil {
-		s.StreamState, s.changed = parseStreamState(value), true
+		s.putState(parseStreamState(value))
 		return
 	}
 	_, found := s.element(name)
@@ -282,6 +282,23 @@ func (s *stream) put(name, value []byte) {
 		s.groups++
 	}
 	s.change(shard.PutElement, name, value)
+}
+
+// putState leaves Last no lower than the last entry, which a new one could otherwise replace.
+func (s *stream) putState(state StreamState) {
+	if last, found := s.lastAfter(state.Last); found {
+		state.Last = last
+	}
+	s.StreamState, s.changed = state, true
+}
+
+// lastAfter returns the id of the last entry, if that comes after another id.
+func (s *stream) lastAfter(other StreamID) (last StreamID, found bool) {
+	s.each(idsAfter(other), backward, 1, func(id StreamID, _ []byte) bool {
+		last, found = id, true
+		return false
+	})
+	return last, found
 }
 
 // deleteStreamMembers takes their names.

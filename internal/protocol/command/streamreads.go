@@ -214,6 +214,9 @@ func (g *group) deliverAgain(to *consumer, ids idRange, count int, now shard.Wal
 // pinIDs takes the keys and arguments of an XREAD, and replies with the ids that its $ and + stand for now.
 func pinIDs(r *Runner) *wire.Refusal {
 	_, ids, bad := Call{r.command, r.keys, r.args}.streamRead()
+	if bad != nil {
+		return bad
+	}
 	r.out.Array(len(ids))
 	for i, word := range ids {
 		if s, _ := r.openStream(r.keys[i]); isRelative(word) {
@@ -222,7 +225,7 @@ func pinIDs(r *Runner) *wire.Refusal {
 			r.out.bulk(word)
 		}
 	}
-	return bad
+	return nil
 }
 
 // Pinning returns the query that must come before the first try of a call that may wait, if it needs one. A later try

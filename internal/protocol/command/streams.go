@@ -129,7 +129,7 @@ func addEntry(r *Runner) *wire.Refusal {
 		}
 		s.create()
 		s.add(id, fields)
-		s.Added++
+		s.Added = min(s.Added, math.MaxInt64-1) + 1
 		s.trim(a.trimming)
 		r.out.id(id)
 		return nil
@@ -239,11 +239,7 @@ func setLastID(r *Runner) *wire.Refusal {
 		return bad
 	}
 	return r.withStream(func(s *stream) *wire.Refusal {
-		hasLater := false
-		s.each(idsAfter(state.Last), backward, 1, func(StreamID, []byte) bool {
-			hasLater = true
-			return false
-		})
+		_, hasLater := s.lastAfter(state.Last)
 		switch {
 		case !s.exists:
 			return invalid("no such key")

@@ -64,6 +64,9 @@ func (p *Peer) Member() shard.Member { return shard.Member{Node: p.ID, Boot: p.B
 
 // Send queues a message until the table's Flush. It keeps no reference to m.
 func (p *Peer) Send(lane wire.Lane, id shard.ID, m wire.Message) {
+	if wire.NeedsOwnFrame(wire.EntriesIn(m)) {
+		p.flush(lane)
+	}
 	if local := p.table.local; local.Level >= shard.Level5 {
 		p.frames[lane].AddOrRepeat(local.Self.Boot, id, m)
 	} else {

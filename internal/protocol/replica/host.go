@@ -64,6 +64,7 @@ type World struct {
 	Aside     Aside
 	Observer  Observer
 	Scripts   command.Interpreter // Or nil.
+	OnBug     command.OnBug
 }
 
 // Effort counts the work that one message can set off many times over. The simulator charges for it.

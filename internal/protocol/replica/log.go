@@ -43,7 +43,7 @@ func (c *Copy) Base() shard.Position {
 func (c *Copy) After(position shard.Position) []shard.Entry { return c.tail[position-c.base.Position:] }
 
 // Read returns the entries from one position up to another, which is at most
-// Last. It stops after the entry that passes maxBytes. It reports false if the
+// Last. It stops after the entry that passes maxBytes, or before it if that must be sent alone. It reports false if the
 // log no longer holds them. They are valid until the copy next changes.
 func (c *Copy) Read(from, to shard.Position, maxBytes int) ([]shard.Entry, bool) {
 	to = min(to, from+wire.MaxEntries-1)
@@ -56,7 +56,7 @@ func (c *Copy) Read(from, to shard.Position, maxBytes int) ([]shard.Entry, bool)
 	entries := c.tail[from-c.base.Position-1 : to-c.base.Position]
 	for i, e := range entries {
 		if maxBytes -= len(e.Bytes()); maxBytes < 0 {
-			return entries[:i+1], true
+			return wire.Sendable(entries[:i+1]), true
 		}
 	}
 	return entries, true
@@ -98,7 +98,7 @@ func (c *Copy) readStored(from, to shard.Position, maxBytes int) ([]shard.Entry,
 		}
 		prev = e.Point
 	}
-	return entries, true
+	return wire.Sendable(entries), true
 }
 
 // PointAt returns the log's point at a position, if the log reaches it.

@@ -63,7 +63,8 @@ type Rows interface {
 // each shard's applied point, log time and recent receipts.
 type State interface {
 	// EachKey shows visit the rows under a prefix that holds a whole tag, without their values, until it returns false. It may wait for the disk.
-	EachKey(id shard.ID, prefix []byte, visit func(shard.Row) bool) error
+	// Passed is as in shard.Walk.
+	EachKey(id shard.ID, prefix []byte, passed func(rows int) bool, visit func(shard.Row) bool) error
 	// Applied returns the last entry applied and its time.
 	Applied(id shard.ID) (shard.Point, shard.LogTime)
 	// Apply applies committed entries that follow Applied. Readers see all of an

@@ -124,7 +124,8 @@ func (s *Set) takeOver() {
 		p.resume(s.scouting.search)
 		s.scouting = nil
 	}
-	p.start = p.writes.Append(c.Config().FirstEntry(s.host.Level)).Point
+	start, _ := p.writes.Append(c.Config().FirstEntry(s.host.Level)) // It is never too large.
+	p.start = start.Point
 	if p.start.Epoch > 1 {
 		c.Note(replica.TookOver, "", s.cause)
 		s.host.Witness.Watermark(c.ID, shard.Point{})

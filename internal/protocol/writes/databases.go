@@ -33,9 +33,9 @@ func (e *evaluation) ListKeys(database shard.Database, visit func(name []byte, c
 		return
 	}
 	changed, flushed := e.overlay.Changes(database, e.applied, e.pending)
-	goOn := true
-	if !flushed {
-		e.check(e.state.EachKey(e.id, database.Prefix(), func(row shard.Row) bool {
+	goOn := e.pass(e.overlay.Keys())
+	if goOn && !flushed {
+		e.check(e.state.EachKey(e.id, database.Prefix(), e.onStored, func(row shard.Row) bool {
 			if row.ExpiresAt != 0 {
 				e.UseTime(false)
 			}

@@ -22,7 +22,9 @@
 //
 //   - If only the lifetime of a string of over 1 KiB changes, the entry has the new deadline and no value. A copy
 //     applies that without its disk.
-//   - Expiry is a logged delete. A write that finds a key past its deadline logs that delete first.
+//   - Expiry is a logged delete. A write that finds a key past its deadline logs that delete first, and is not evaluated again.
+//   - No entry passes wire.MaxEntryBytes, so every reader of the log can be sent it.
+//   - A panic in an evaluation fails that write, and raises an alarm. One in applying an entry ends the node.
 //   - A write that fails, or changes nothing, is a read. It has no entry, and its answer waits for a round.
 //   - The primary evaluates all of a transaction that writes, its reads included, at one time.
 //
@@ -46,7 +48,8 @@
 // # W6 Workers
 //
 // A write is first evaluated within the node's step, on what memory and the page cache hold, and with a budget of about
-// 1,000 visits. If that is not enough, a worker evaluates it outside the lock.
+// 1,000 visits. The deleted and hidden rows that it passes count too. If that is not enough, a worker evaluates it
+// outside the lock, and stops once the write has been given up.
 //
 //   - Its keys are reserved meanwhile. Later writes of them wait behind it, and they do not expire. Writes of other
 //     keys pass it.
@@ -60,7 +63,7 @@
 // A script may use keys that it has not named. Within a step it may use any that no held write has reserved, and on a
 // worker only what it has reserved itself. At any other key it stops with no effect, claims that key's tag, and starts
 // over once every earlier held write has ended. Later writes of the tag wait behind it. A write that lists a numbered
-// database claims that first.
+// database claims that first. A later script of the tag that a worker has takes the same claim, so a crowd forms one line.
 //
 // # W4 Deadline
 //

@@ -23,6 +23,8 @@ const (
 	stepVisits = 10_000
 	// elementVisits is for a lookup of elements in the state, which may have to unpack a block.
 	elementVisits = 8
+	// maxPendingPassed deletes of pending entries take a worker about as long as those entries take to commit.
+	maxPendingPassed = 4 * shard.MaxWriteVisits
 	// copiedBytesPerVisit is for the values that lookups return.
 	copiedBytesPerVisit = 4 << 10
 )
@@ -34,6 +36,7 @@ const (
 	none          obstacle = iota
 	notNow                 // A row is not in memory, the step has no budget left, or the write has been given up.
 	overBudget             // The write is not short.
+	behindDeletes          // It keeps passing the deletes of entries that are pending, or were at its start.
 	uncheckedTime          // It depends on the time of day, and members must first confirm that (W3).
 	disputedKey            // It depends on which of two clocks is right.
 	disputedLife           // A script sets a lifetime while two clocks are tied.
@@ -56,6 +59,8 @@ type evaluation struct {
 	err      error      // With failedDisk.
 	reached  []shard.Op // Stand for what its scripts have used beyond the keys that they name.
 	wanted   []byte     // With unreservedKey.
+
+	onPending, onStored func(rows int) bool // passPending and pass, which are bound only once.
 }
 
 // inputs are all that an evaluation sees of its node.
@@ -75,6 +80,8 @@ type inputs struct {
 	disputedUntil shard.WallTime // Zero unless two clocks are tied.
 	position      shard.Position // Later than the version of any row.
 	lookups       int            // The visits that are left for those.
+	passed        int            // Deleted and hidden rows.
+	passedPending int            // Those of them that the overlay has deleted.
 }
 
 type lastDeletions interface {
@@ -96,9 +103,18 @@ func (t *Term) prepare(e *evaluation, checked TimeCheck, visits int) {
 		e.disputedUntil = tie.DisputedUntil(t.host.Now, t.host.Wall)
 	}
 	e.obstacle, e.spent, e.reached = none, 0, nil
-	e.scratch.Scripting = command.Scripting{Interpreter: t.host.Scripts, Guard: e, Shards: t.host.Layout.Shards()}
-	e.scratch.Visits = visits
+	e.bind(command.Scripting{Interpreter: t.host.Scripts, Shards: t.host.Layout.Shards()})
+	e.scratch.Visits, e.scratch.OnBug = visits, t.host.OnBug
 	e.scratch.Sparing = t.node.receipts.tight() // One large reply would then hold up all writes for seconds.
+}
+
+// bind makes the engine call back to this evaluation.
+func (e *evaluation) bind(scripting command.Scripting) {
+	scripting.Guard = e
+	e.scratch.Scripting = scripting
+	if e.onStored == nil {
+		e.onPending, e.onStored, e.scratch.Abandoned = e.passPending, e.pass, e.cancelled.Load
+	}
 }
 
 // rowsInUse stands for a state that a long change has locked. A worker waits for that, as it does for the disk.
@@ -167,6 +183,11 @@ func (e *evaluation) run(ops []shard.Op) {
 	}
 }
 
+// failAsTooLarge replaces what the evaluation has found.
+func (e *evaluation) failAsTooLarge() {
+	e.effects, e.outcome = nil, shard.Outcome{Failure: shard.EffectsTooLarge, Results: []int64{0}}
+}
+
 // hasLargeReplies reports that the outcome is more than a primary logs while it is short of memory for request ids.
 func (e *evaluation) hasLargeReplies() bool {
 	bytes := 0
@@ -193,6 +214,24 @@ func (e *evaluation) spend(visits int) bool {
 		e.stop(notNow)
 	}
 	return e.obstacle == none
+}
+
+// pass charges rows that others have deleted. They make a write long, but never too large: whether
+// they are still in the way depends on when entries commit and files are compacted.
+func (e *evaluation) pass(rows int) bool {
+	before := e.passed / command.RowsPerVisit
+	e.passed += rows
+	return e.spend(e.passed/command.RowsPerVisit - before)
+}
+
+// passPending is pass for the deletes of the overlay. A worker's has them also after they have been applied, and the state
+// could skip them. So a worker that passes very many starts over.
+func (e *evaluation) passPending(rows int) bool {
+	e.passedPending += rows
+	if e.passedPending > maxPendingPassed {
+		e.stop(behindDeletes)
+	}
+	return e.pass(rows)
 }
 
 // check takes the error of a lookup.
@@ -247,7 +286,10 @@ func (e *evaluation) Element(key, name []byte) ([]byte, bool) {
 
 // Walk implements command.Log.
 func (e *evaluation) Walk(key []byte, w shard.Walk, visit func(name, value []byte) bool) {
-	e.overlay.Elements(e.applied, e.pending).Walk(storedElements{e}, key, w, visit)
+	if e.obstacle == none {
+		w.Passed = e.onPending
+		e.overlay.Elements(e.applied, e.pending).Walk(storedElements{e}, key, w, visit)
+	}
 }
 
 // storedElements are those beneath an evaluation's overlay.
@@ -264,6 +306,7 @@ func (s storedElements) Element(key, name []byte) ([]byte, bool) {
 
 func (s storedElements) Walk(key []byte, w shard.Walk, visit func(name, value []byte) bool) {
 	if s.spend(elementVisits) {
+		w.Passed = s.onStored
 		s.check(s.rows.WalkElements(s.id, key, w, visit))
 	}
 }

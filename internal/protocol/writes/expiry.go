@@ -50,15 +50,18 @@ const (
 	maxHashesInATick = 32 * hashesInAWrite
 )
 
-// expireFound logs the end of the keys and fields that an evaluation has found due. It reports whether the evaluation stands.
+// expireFound logs the end of the keys and fields that an evaluation has found due. It reports whether the evaluation stands,
+// which it does if those were all. To it they were absent already, and a second one might meet others that have fallen due since.
 func (t *Term) expireFound(e *evaluation) (stands bool) {
 	s := &e.scratch
 	t.expire(s.Due)
 	if len(s.Lapsed) > 0 {
-		t.Append(shard.Draft{Effects: s.Lapsed})
+		if _, logged := t.Append(shard.Draft{Effects: s.Lapsed}); !logged {
+			e.failAsTooLarge()
+			return true
+		}
 	}
-	tooLarge := e.outcome.Failure == shard.EffectsTooLarge // Another try would look up as much again.
-	return !s.Unfinished && (len(s.Due) == 0 || tooLarge)
+	return !s.Unfinished
 }
 
 // expire logs the deletion of keys that are due, in entries of their own.

@@ -66,7 +66,8 @@ func (e *evaluation) UseTime(startsLife bool) {
 }
 
 // claim reserves a key's tag for a request, or the key if it has none. The later requests that touch it go behind
-// this one, and whatever a worker has found for them is dropped.
+// this one, and whatever a worker has found for them is dropped. A script that is dropped would most likely come to claim the same,
+// and drop all behind it again. So it takes the claim at once, and the scripts form one line.
 func (t *Term) claim(r *request, key []byte) {
 	before := len(r.claims)
 	switch tag := shard.Tag(key); {
@@ -83,15 +84,28 @@ func (t *Term) claim(r *request, key []byte) {
 	if r.turn == 0 {
 		return
 	}
-	for _, scope := range r.claims[before:] {
+	added, ahead := r.claims[before:], r
+	for _, scope := range added {
 		t.reserve(scope, r)
 	}
 	for _, later := range t.held {
-		if later.turn > r.turn && later.meets(r.claims[before:]) {
-			later.after = append(later.after, r)
-			later.dropWork()
+		if later.turn <= r.turn || !later.meets(added) {
+			continue
 		}
+		later.after = append(later.after, ahead)
+		if later.work != nil && reachesFurther(later.next()) && !slices.Contains(later.claims, added[0]) {
+			later.claims, later.afterAll, ahead = append(later.claims, added...), true, later
+			for _, scope := range added {
+				t.reserve(scope, later)
+			}
+		}
+		later.dropWork()
 	}
+}
+
+// reachesFurther reports that a write may use keys which it does not name.
+func reachesFurther(w *shard.Write) bool {
+	return slices.ContainsFunc(w.Ops, func(op shard.Op) bool { return op.Kind == shard.OpCommand && command.ReachesFurther(op.Value) })
 }
 
 // isOvertaken is the check of postmarks (W5) for the keys that a request's scripts have used without naming them.

@@ -83,6 +83,8 @@ func (t *Term) settle(r *request) (waiter, *wire.Refusal) {
 				return t.log(w, e), nil
 			}
 			r.place = longWorker
+		case behindDeletes:
+			r.place = longWorker
 		case unreservedKey:
 			t.claim(r, e.wanted)
 			return waiter{}, nil
@@ -107,9 +109,15 @@ func (t *Term) recall(w *shard.Write) waiter {
 		receipt = t.copy.After(position - 1)[0].Receipt()
 	}
 	if receipt.Position != 0 {
-		receipt.Outcome = command.Repeated(w.Ops, receipt.Outcome)
+		receipt.Outcome = t.repeated(w, receipt.Outcome)
 	}
 	return waiter{position: receipt.Position, outcome: receipt.Outcome}
+}
+
+// repeated returns the answer to a write whose id has had some outcome.
+func (t *Term) repeated(w *shard.Write, first shard.PackedOutcome) (answer shard.PackedOutcome) {
+	defer t.host.OnBug.Catch(func() { answer = shard.Dropped })
+	return command.Repeated(w.Ops, first)
 }
 
 // log gives a write its entry (W1), unless it has changed nothing and no other attempt at it can be on its way.
@@ -129,7 +137,11 @@ func (t *Term) log(w *shard.Write, e *evaluation) waiter {
 	if w.Repeat && !t.index.receipts.counted(w.ID) {
 		draft.Outcome = draft.Outcome.WithFingerprint(shard.FingerprintOf(w.Ops))
 	}
-	entry := t.Append(draft)
+	entry, logged := t.Append(draft)
+	if !logged {
+		e.failAsTooLarge()
+		return t.log(w, e)
+	}
 	t.unapplied.add(w.ID, entry.Position, t.copy.Applied())
 	t.index.reserve(draft.Outcome)
 	t.leader.Logged(w, e.effects, len(entry.Bytes()))

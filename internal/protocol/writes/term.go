@@ -77,16 +77,20 @@ func (t *Term) End() {
 func (t *Term) Idle() bool { return len(t.waiters)+len(t.held) == 0 && !t.index.OwesLapse() }
 
 // Append gives a draft the next position, the epoch, the shard's time and a date.
-func (t *Term) Append(d shard.Draft) shard.Entry {
+// It logs nothing, and reports false, if the entry could not be sent to every reader of the log.
+func (t *Term) Append(d shard.Draft) (_ shard.Entry, logged bool) {
 	agreed := t.host.TimeOfDay()
 	d.Epoch = t.copy.Config().Epoch
 	d.Level = t.host.Level
 	d.Time = t.logTime()
 	d.Date = min(max(t.host.Wall, agreed.Earliest), agreed.Latest)
 	e := d.After(t.copy.Last())
+	if len(e.Bytes()) > wire.MaxEntryBytes {
+		return shard.Entry{}, false
+	}
 	t.copy.Append(e)
 	t.deletions.Note(d.Effects, e.Position)
-	return e
+	return e, true
 }
 
 // logTime is the time that an entry would get now.

@@ -59,7 +59,7 @@ func (t *Term) startWork(r *request) {
 // detach makes inputs independent of all that later steps change, and lets them wait for the disk.
 func (t *Term) detach(in *inputs, w *shard.Write) {
 	deletions := deletionsThen{}
-	pending := slices.ContainsFunc(w.Ops, func(op shard.Op) bool { return op.Kind == shard.OpCommand && command.ReachesFurther(op.Value) })
+	pending := reachesFurther(w)
 	for _, op := range w.KeyByKey() {
 		if op.If != shard.Always {
 			deletions[string(op.Key)] = t.deletions.LastDeletion(op.Key)

@@ -113,7 +113,7 @@ func readChain(log replica.Log, id shard.ID, after, last shard.Position) ([]shar
 		}
 		prev = e.Point
 	}
-	return entries, err == nil && len(entries) > 0
+	return wire.Sendable(entries), err == nil && len(entries) > 0
 }
 
 // underTag keeps only the changes of keys with this tag, or all for the empty tag. One

@@ -15,11 +15,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-func newInterpreter(o Options) *script.Interpreter {
-	in := script.New(memoryOf(o).script(), memoryOf(o).programs())
-	in.OnBug = func(err error) {
-		o.Logger.Error("a script has met a bug in Cascade, and has had no effect", "error", err)
-	}
+func (n *node) newInterpreter() *script.Interpreter {
+	in := script.New(memoryOf(n.Options).script(), memoryOf(n.Options).programs())
+	in.OnBug = n.noteBug
 	return in
 }
 
@@ -56,7 +54,7 @@ func isScript(query shard.Command) bool { return len(query) > 0 && command.IsScr
 func (r *reads) query(ctx context.Context, req *wire.Request, out *wire.Response, arena *state.Arena) ([]shard.Row, shard.Position, error) {
 	q := queriers.Get().(*querier)
 	defer queriers.Put(q)
-	q.runner.Clock = &r.node.engine.time
+	q.runner.Clock, q.runner.OnBug = &r.node.engine.time, r.onBug
 	q.runner.Scripting = command.Scripting{Interpreter: r.node.scripts, Guard: q, Shards: len(r.copyViews)}
 	budget := sparingBudget
 	if !arena.Sparing {

@@ -31,6 +31,8 @@ type reads struct {
 	places    places
 	served    atomic.Uint64
 	refused   atomic.Uint64
+	bugs      atomic.Uint64 // Requests, writes too, whose evaluation has panicked.
+	onBug     func(error)
 	meter     *meter.Meter
 	lazyFeed  lazyFeed
 	wants     wants
@@ -68,6 +70,7 @@ type proofView struct {
 
 func (r *reads) init(n *node, shards int) {
 	r.node, r.copyViews, r.meter = n, make([]copyView, shards), meter.New(shards)
+	r.onBug = n.noteBug
 	r.fetchers, r.lazyFeed.waiting = newFetchers(), &r.waiting
 	r.listings, r.interests.room = make(bulk, maxListings), memoryOf(n.Options).interests()
 	r.bulk = make(bulk, memoryOf(n.Options).largeAnswers())

@@ -94,6 +94,7 @@ func (n *node) statusAnd(inStep func([]wire.CopyStatus)) wire.NodeStatus {
 		status.Homes = layout.AllHomes()
 	}
 	status.Counts.Reads, status.Counts.RefusedReads = n.reads.served.Load(), n.reads.refused.Load()
+	status.Counts.Bugs = n.reads.bugs.Load()
 	status.Slow, status.Fullness = n.slow(), n.fullness.Share()
 	status.Counts.TreeBytes += n.snapshotBytes.Load()
 	return status

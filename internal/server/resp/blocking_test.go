@@ -117,7 +117,8 @@ func TestABlockedCommandEndsAtItsTimeoutAndNeverBlocksInATransaction(t *testing.
 			EVAL "return redis.call('blpop',KEYS[1],0)" 1 q => $-1
 			BLPOP a b 0                                    => -ERR the keys are in different shards...
 			BLPOP a -1                                     => -ERR timeout is negative
-			CS.LPUT a 0 v                                  => -ERR unknown command...`)
+			CS.LPUT a 0 v                                  => -ERR unknown command...
+			CS.WRITE a DO cs.lput a 0 v                    => -ERR "cs.lput" is no command...`)
 		if took := time.Since(began); took != 2500*time.Millisecond {
 			t.Errorf("they took %v", took)
 		}

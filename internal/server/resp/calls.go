@@ -167,6 +167,8 @@ func (c *conn) splitCall(a args) (call command.Call, options args, bad *wire.Ref
 	call, bad = command.Parse(a[end+1:])
 	switch {
 	case bad != nil:
+	case call.Has(command.Internal):
+		bad = command.ErrUnknown(a[end+1])
 	case c.server.level() < call.Level:
 		bad = command.ErrLevel(call.Name, call.Level)
 	case string(call.Keys[0]) != string(a[1]):

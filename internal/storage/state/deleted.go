@@ -115,7 +115,7 @@ func (sc *scanner) gatherLive(t *table, h *hider) (erased bool) {
 		case !row.Exists():
 			return true
 		case h != nil && h.inActive(row.Key):
-			return sc.effort.spend(1)
+			return sc.effort.spend(1) && sc.effort.pass()
 		}
 		sc.overlay = append(sc.overlay, sc.arena.keepRow(row))
 		return room.spend(&row)
@@ -135,8 +135,14 @@ func (sc *scanner) offerUnhidden(it *reading, h *hider) error {
 			if err := sc.offerCopy(key, it.value()); err != nil {
 				return err
 			}
-		} else if h.hidden++; !sc.effort.spend(1) {
+			continue
+		}
+		h.hidden++
+		if !sc.effort.spend(1) {
 			return ErrOnDisk
+		}
+		if !sc.effort.pass() {
+			return errStopped
 		}
 	}
 	return nil

@@ -55,9 +55,13 @@ func (l *keyList) note(entries []shard.Entry) {
 	}
 }
 
-// EachKey is WalkKeys for all the keys under a prefix that holds a whole tag.
-func (s *Store) EachKey(id shard.ID, prefix []byte, visit func(shard.Row) bool) (err error) {
-	w, goOn := Walk{Prefix: prefix, Effort: keyPageEffort}, true
+// EachKey is WalkKeys for all the keys under a prefix that holds a whole tag. Passed is as in shard.Walk.
+func (s *Store) EachKey(id shard.ID, prefix []byte, passed func(rows int) bool, visit func(shard.Row) bool) (err error) {
+	goOn := true
+	w := Walk{Prefix: prefix, Effort: keyPageEffort, Passed: func() bool {
+		goOn = passed(1)
+		return goOn
+	}}
 	for more := true; more; more = goOn && err == nil && len(w.From) > 0 {
 		w.From, err = s.WalkKeys(id, w, func(row shard.Row) bool {
 			goOn = visit(row)
@@ -74,7 +78,7 @@ func (v *View) startList(database shard.Database) error {
 	l.through, v.sh.lists = v.sh.point.Position, append(v.sh.lists, l)
 	v.sh.mu.Unlock()
 	v.lists = append(v.lists, l)
-	err := v.store.EachKey(v.sh.id, database.Prefix(), func(row shard.Row) bool {
+	err := v.store.EachKey(v.sh.id, database.Prefix(), func(int) bool { return true }, func(row shard.Row) bool {
 		name := shard.NameOf(row.Key)
 		l.walked, size = append(l.walked, listedKey{bytes.Clone(name), row.ExpiresAt}), size+listedKeyBytes+len(name)
 		return size <= maxKeyListBytes

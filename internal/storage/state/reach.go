@@ -58,6 +58,7 @@ func (s *Store) Read(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena,
 
 // Reach makes a key one of the view's, and reports whether the read can go on. The key must not change.
 func (v *View) Reach(key []byte) bool {
+	defer endOnPanic()
 	if v.reach.places == nil {
 		v.reach.places = make(map[string]int)
 		for i := range v.heads {

@@ -215,6 +215,8 @@ func (g *reading) passDeleted() bool {
 		switch g.deleted = fromAbove || !g.at.live(e); {
 		case !g.deleted || g.withDeletes:
 			return true
+		case !g.effort.pass():
+			g.err = errStopped
 		case fromAbove:
 			g.at.seek(g.beyond(e.within(in.part)))
 		default:

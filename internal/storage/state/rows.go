@@ -20,6 +20,7 @@ func (s *Store) InMemory() replica.Rows { return &s.inMemory }
 
 // Lookup returns a key's row.
 func (r *Rows) Lookup(id shard.ID, key []byte) (shard.Row, error) {
+	defer endOnPanic()
 	if r.memoryOnly {
 		return r.store.cachedRow(id, key)
 	}

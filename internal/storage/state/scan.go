@@ -65,9 +65,12 @@ type scanner struct {
 	rows    []shard.Row
 	room    pageBudget
 	full    bool
+	cut     []byte // The key at which the range has been made to end, or nil.
 	// spareDeletes is how many more of the tables' deletes gather may pass. It gives up below zero.
 	spareDeletes int
-	effort       *effort // Nil until it reads a file.
+	gathered     int                 // The deleted or newer rows that it has passed under the lock.
+	passed       func(rows int) bool // See shard.Walk.
+	effort       *effort             // Nil until it reads a file.
 }
 
 func newScanner(id shard.ID, s section, r shard.Range, rows []shard.Row, arena *Arena) scanner {
@@ -213,6 +216,7 @@ func (sc *scanner) gather(active, frozen *table) (erased bool) {
 func (sc *scanner) goesOn(room *pageBudget, row shard.Row) bool {
 	if !row.Exists() {
 		sc.spareDeletes--
+		sc.gathered++
 	}
 	return room.spend(&row) && sc.spareDeletes >= 0
 }

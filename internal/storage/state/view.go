@@ -112,6 +112,7 @@ func (v *View) inActive(hash uint64) (row shard.Row, decided bool, frozen *table
 
 // Element returns an element of a large collection.
 func (v *View) Element(key, name []byte) (value []byte, found bool) {
+	defer endOnPanic()
 	s, sh := v.store, v.sh
 	v.key = shard.AppendElementKey(slices.Grow(v.key[:0], 2+len(key)+len(name)), key, name)
 	hash := maphash.Bytes(s.seed, v.key)
@@ -158,20 +159,29 @@ func (v *View) Walk(key []byte, w shard.Walk, visit func(name, value []byte) boo
 	page := v.page[:0]
 	for first, more := true, true; more && v.err == nil; first = false {
 		sc := newScanner(v.sh.id, elementSection, r, page[:0], v.arena)
-		if sc.trims = v.heads == nil; first && !w.Reverse && len(r.From) > 0 {
+		sc.trims, sc.passed = v.heads == nil, w.Passed
+		if first && !w.Reverse && len(r.From) > 0 {
 			sc.low = r.From // Unlike a Range, a Walk includes it.
 		}
 		page = v.readPage(key, r, &sc)
+		if errors.Is(v.err, errStopped) {
+			v.err, more = nil, false
+		}
+		more = more && w.Pass(sc.gathered)
 		for i := 0; i < len(page) && more; i++ {
 			more, r.From = visit(page[i].Key[nameStart:], page[i].Value), page[i].Key
 		}
 		clear(page)
-		more, r.Limit = more && sc.full, min(4*r.Limit, maxWalkPage)
+		if !sc.full {
+			r.From = sc.cut
+		}
+		more, r.Limit = more && (sc.full || sc.cut != nil), min(4*r.Limit, maxWalkPage)
 	}
 	v.page = page
 }
 
 func (v *View) readPage(key []byte, r shard.Range, sc *scanner) []shard.Row {
+	defer endOnPanic()
 	if v.pin == nil {
 		_, _, v.err = v.store.scanPage(r, sc)
 	} else {
