@@ -16,7 +16,7 @@ type pin struct {
 	files    *fileSet
 	disk     diskView
 	owners   map[string]bool         // The keys of its collections.
-	replaced map[string]shard.Row    // By element key.
+	replaced *table                  // The rows that the active table had, and has changed. Nil until there is one.
 	cleared  map[string]*elementTree // By the key of a collection: what the active table has dropped of it.
 }
 
@@ -37,7 +37,7 @@ func (t *table) treeOf(collection []byte) elementTree {
 // setPin moves the view to the present, and pins that.
 func (v *View) setPin() error {
 	s, sh := v.store, v.sh
-	p := &pin{owners: make(map[string]bool), replaced: make(map[string]shard.Row), cleared: make(map[string]*elementTree)}
+	p := &pin{owners: make(map[string]bool), cleared: make(map[string]*elementTree)}
 	sh.mu.Lock()
 	p.hider = hider{sh: sh, active: sh.active.of(elementSection), frozen: sh.frozen.of(elementSection)}
 	if p.active != nil {
@@ -87,14 +87,23 @@ func (p *pin) note(t *table, e shard.Effect) {
 		p.cleared[string(owner)], t.spared = new(t.treeOf(e.Key)), ref(len(t.nodes))
 		return
 	}
-	if _, noted := p.replaced[string(e.Key)]; noted {
+	hash := t.hash(e.Key)
+	r := t.find(e.Key, hash, false)
+	if r == 0 || r >= p.nodes {
 		return
 	}
-	if r := t.find(e.Key, t.hash(e.Key), false); r != 0 && r < p.nodes {
-		row := t.present(r)
-		row.Value = bytes.Clone(row.Value)
-		p.replaced[string(e.Key)] = row
+	if p.replaced == nil {
+		p.replaced = newTable(t.seed, elementSection)
 	}
+	if p.replaced.find(e.Key, hash, false) != 0 {
+		return
+	}
+	row := t.present(r)
+	old := shard.Effect{Kind: shard.Delete, Key: e.Key, Value: row.Value}
+	if row.Exists() {
+		old.Kind = shard.Put
+	}
+	p.replaced.apply(old, uint64(hash), row.Version)
 }
 
 // hiderOf returns the hider for one of p's collections.
@@ -109,7 +118,7 @@ func (p *pin) lookup(key shard.ElementKey) (_ shard.Row, decided bool) {
 	if p.active == nil {
 		return shard.Row{}, false
 	}
-	if row, replaced := p.replaced[string(key)]; replaced {
+	if row, replaced := p.replaced.decides(string(key)); replaced {
 		return row, true
 	}
 	h := p.hiderOf(key.Owner())
@@ -148,26 +157,39 @@ func (v *View) scanPinned(key []byte, sc *scanner) error {
 	if sc.finish(); sc.arena.Outgrown() {
 		err = cmp.Or(err, ErrOutgrown)
 	}
-	return cmp.Or(files.finish(err), sc.effort.end())
+	err = files.finish(err)
+	return cmp.Or(sc.effort.end(), err)
 }
 
-// gatherPinned is gatherLive for the active table as it was.
+// gatherPinned is gatherLive for the active table as it was. Rows that were written since may be many, and every page would
+// pass all that lie ahead. So the page's range is cut short once it has passed some.
 func (v *View) gatherPinned(sc *scanner) (erased bool) {
 	p, t, tree := v.pin, v.pin.active, v.pin.treeOf(sc.tag)
 	live, room := sc.scanRange, sc.room
 	live.liveOnly = true
+	mostNewer := max(2*room.rows, maxGatheredDeletes)
 	t.scan(tree.root, &live, func(r ref) bool {
 		row := t.row(r)
 		if !row.Exists() || row.Version > v.position {
-			return true
+			sc.gathered++
+			if sc.gathered >= mostNewer {
+				sc.cutAfter(bytes.Clone(row.Key))
+			}
+			return sc.cut == nil
 		}
 		sc.overlay = append(sc.overlay, sc.arena.keepRow(row))
 		return room.spend(&row)
 	})
-	for _, row := range p.replaced {
-		if row.Exists() && bytes.Compare(sc.low, row.Key) <= 0 && bytes.Compare(row.Key, sc.high) < 0 {
-			sc.overlay = append(sc.overlay, row)
-		}
-	}
+	sc.gatherLive(p.replaced, nil)
 	return tree.erased
+}
+
+// cutAfter makes a key the last of the range.
+func (sc *scanner) cutAfter(key []byte) {
+	sc.cut = key
+	if sc.reverse {
+		sc.low = key
+	} else {
+		sc.high = successor(key)
+	}
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -124,5 +125,58 @@ func TestOverlappingReadsEachKeepTheirOwnMoment(t *testing.T) {
 	change(1, true)
 	for range 100 {
 		read(2)
+	}
+}
+
+func TestALongWalkBesideManyWritesKeepsItsMomentAndItsPace(t *testing.T) {
+	const key, size = "{u}board", 20_000
+	for variant := range 4 {
+		s, reverse, flushed := openSpacious(t, nil), variant%2 == 1, variant >= 2
+		s.stopFlusher()
+		write(t, s, 0, newCollection(key, size)...)
+		check(t, s.Flush())
+		round := 0
+		change := func() { // Every other member gets a new value, and a new neighbour.
+			round++
+			effects := []shard.Effect{head(key, largeHash, "")}
+			for i := 0; i < size; i += 2 {
+				name := fmt.Sprintf("%07d", i)
+				effects = append(effects, element(shard.PutElement, key, name, fmt.Sprint(round)), element(shard.PutElement, key, fmt.Sprint(name, "+", round), "new"))
+			}
+			write(t, s, 0, effects...)
+		}
+		var view View
+		var want, got []string
+		var passed, gathered int
+		_, _, err := s.Read(0, [][]byte{[]byte(key)}, nil, &Arena{}, &view, func() {
+			want, got, passed = nil, nil, 0
+			w := shard.Walk{Expect: size, Reverse: reverse}
+			check(t, s.WalkElements(0, []byte(key), w, func(name, value []byte) bool {
+				want = append(want, fmt.Sprintf("%s=%s", name, value))
+				return true
+			}))
+			change()
+			change()
+			if flushed && view.pin == nil { // The table then has only rows that are newer than the pin.
+				check(t, s.Flush())
+				write(t, s, 0, head(key, largeHash, ""), element(shard.PutElement, key, "first", "v"))
+			}
+			w.Passed = func(rows int) bool { passed += rows; return true }
+			view.Walk([]byte(key), w, func(name, value []byte) bool {
+				got = append(got, fmt.Sprintf("%s=%s", name, value))
+				return true
+			})
+			if view.pin != nil {
+				sc := newScanner(0, elementSection, shard.Range{Prefix: shard.AppendElementKey(nil, []byte(key), nil), Limit: 10, Reverse: reverse}, nil, new(Arena))
+				view.gatherPinned(&sc)
+				gathered = len(sc.overlay)
+			}
+		})
+		if err != nil || !slices.Equal(got, want) {
+			t.Fatalf("in variant %d, it gave %d members for %d: %v", variant, len(got), len(want), err)
+		}
+		if passed == 0 || passed > 2*len(want) || gathered > 20 {
+			t.Errorf("in variant %d, it passed %d newer rows for %d members, and gathers %d for a page of 10", variant, passed, len(want), gathered)
+		}
 	}
 }
