@@ -28,6 +28,7 @@ type evaluation struct {
 	log      Log
 	position shard.Position
 	now      walltime.Span
+	disputed shard.WallTime // See Scratch.DisputedUntil.
 	effects  []shard.Effect
 	messages []shard.Effect // They follow the effects, and no lookup sees them.
 	final    int            // So many effects are those of other callers, and must not be replaced.
@@ -69,6 +70,8 @@ type Scratch struct {
 	// Visits, unless it is zero, takes the place of shard.MaxWriteVisits.
 	Visits    int
 	Abandoned func() bool // See Budget.
+	// DisputedUntil is zero unless two clocks are tied (W3). It is then the time by the later one.
+	DisputedUntil shard.WallTime
 	// Due has the Key and Type of the rows that the last write took as absent because they were due.
 	Due []shard.Row
 	// Lapsed removes the fields that the last write found due. It must be logged before that write's own effects.
@@ -85,7 +88,7 @@ func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now
 		effects, outcome = nil, failedByBug(e.op)
 		s.runner, s.Due, s.Lapsed, s.Unfinished = Runner{}, nil, nil, false
 	})
-	*e = evaluation{log: log, position: position, now: now, effects: slices.Grow(s.effects[:0], len(ops)), runner: &s.runner}
+	*e = evaluation{log: log, position: position, now: now, disputed: s.DisputedUntil, effects: slices.Grow(s.effects[:0], len(ops)), runner: &s.runner}
 	budget := WriteBudget()
 	budget.Visits, budget.Abandoned = cmp.Or(s.Visits, budget.Visits), s.Abandoned
 	s.runner.Begin(budget)
@@ -142,21 +145,21 @@ func LooksUp(op *shard.Op) bool {
 // NamesTime reports whether an op depends on the time of day, whatever its key holds.
 func NamesTime(op *shard.Op) bool {
 	_, bound := timeRangeOf(op)
-	return bound || op.Expiry == shard.ExpiryAfter || MaySetLifetime(op)
+	return bound || op.Expiry == shard.ExpiryAfter || mayWriteTime(op)
 }
 
-// MaySetLifetime reports that an op runs a command which may give a key a deadline.
-func MaySetLifetime(op *shard.Op) (may bool) {
+// mayWriteTime reports that an op runs a command which may store a time, such as a deadline or a stream's id.
+func mayWriteTime(op *shard.Op) (may bool) {
 	c := Of(op)
 	if c == nil || !c.Has(Timed) || !c.Has(Writes) {
 		return false
 	}
 	defer OnBug(func(error) {}).Catch(func() { may = true }) // The op's evaluation makes the same plan, and reports the bug.
 	words, further, _, ok := shard.Command(op.Value).Unpack([][]byte{op.Key})
-	return !ok || !c.fits(1+further, len(words)-2-further) || Call{c, words[:1+further], words[2+further:]}.maySetLifetime()
+	return !ok || !c.fits(1+further, len(words)-2-further) || Call{c, words[:1+further], words[2+further:]}.mayWriteTime()
 }
 
-func (c Call) maySetLifetime() bool {
+func (c Call) mayWriteTime() bool {
 	if timed := c.Has(Timed) && c.Has(Writes); !timed || !c.HasPlan() {
 		return timed
 	}
@@ -250,12 +253,20 @@ func (e *evaluation) hasPassed(op *shard.Op) bool {
 	return op.Expiry == shard.ExpiryAfter && op.Number <= 0 || op.Expiry == shard.ExpiryAt && shard.WallTime(op.Number) <= e.now.Earliest
 }
 
-// deadline returns the time that an op names.
+// deadline returns the time that an op names. Every lifetime that a command sets passes here.
 func (e *evaluation) deadline(op *shard.Op) shard.WallTime {
+	if inCommand := e.runner.store != nil; inCommand && e.disputes(op) {
+		e.runner.Scripting.Guard.UseTime(true)
+	}
 	if op.Expiry == shard.ExpiryAfter {
 		return e.now.Latest + min(shard.WallTime(op.Number), math.MaxInt64-e.now.Latest)
 	}
 	return shard.WallTime(op.Number)
+}
+
+// disputes reports that two clocks are tied, and differ on when the life that an op gives would end, or on whether it has.
+func (e *evaluation) disputes(op *shard.Op) bool {
+	return e.disputed != 0 && !e.hasPassed(op) && (op.Expiry == shard.ExpiryAfter || shard.WallTime(op.Number) <= e.disputed)
 }
 
 func (e *evaluation) delete(key []byte, old shard.Row) {

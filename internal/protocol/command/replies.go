@@ -86,8 +86,13 @@ func (e *evaluation) supersedes(effect, last *shard.Effect) bool {
 	return bothPut && effect.Type == last.Type && bytes.Equal(effect.Key, last.Key)
 }
 
-// Now implements Clock.
-func (e *evaluation) Now() shard.WallTime { return e.now.Latest }
+// Now implements Clock. In a tie it is the earlier time, since a stream's ids could never come back from a wrong later one.
+func (e *evaluation) Now() shard.WallTime {
+	if e.disputed != 0 {
+		return e.now.Earliest
+	}
+	return e.now.Latest
+}
 
 // Element implements Source.
 func (e *evaluation) Element(key, name []byte) ([]byte, bool) {

@@ -242,8 +242,8 @@ func (s *Script) admit(words [][]byte) (Call, *wire.Refusal) {
 	for i := 0; bad == nil && i < len(call.Keys) && c.Keys != WholeDatabase && s.runner.spend(min(i, 1)); i++ {
 		bad = s.admitKey(c, call.Keys[i])
 	}
-	if bad == nil && call.maySetLifetime() {
-		s.runner.Scripting.Guard.UseTime(true)
+	if bad == nil && call.mayWriteTime() {
+		s.runner.Scripting.Guard.UseTime(false)
 	}
 	return call, bad
 }

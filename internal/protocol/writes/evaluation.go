@@ -39,7 +39,7 @@ const (
 	behindDeletes          // It keeps passing the deletes of entries that are pending, or were at its start.
 	uncheckedTime          // It depends on the time of day, and members must first confirm that (W3).
 	disputedKey            // It depends on which of two clocks is right.
-	disputedLife           // A script sets a lifetime while two clocks are tied.
+	disputedLife           // A command sets a lifetime while two clocks are tied.
 	unreservedKey          // A script uses a key that another write may be using.
 	failedDisk
 )
@@ -104,7 +104,7 @@ func (t *Term) prepare(e *evaluation, checked TimeCheck, visits int) {
 	}
 	e.obstacle, e.spent, e.reached = none, 0, nil
 	e.bind(command.Scripting{Interpreter: t.host.Scripts, Shards: t.host.Layout.Shards()})
-	e.scratch.Visits, e.scratch.OnBug = visits, t.host.OnBug
+	e.scratch.Visits, e.scratch.OnBug, e.scratch.DisputedUntil = visits, t.host.OnBug, e.disputedUntil
 	e.scratch.Sparing = t.node.receipts.tight() // One large reply would then hold up all writes for seconds.
 }
 

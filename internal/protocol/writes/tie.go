@@ -32,9 +32,8 @@ func (t *Term) errDisputed() *wire.Refusal {
 	return wire.Refuse(wire.Overloaded, "shard %d cannot tell whether a key has expired: its primary %s %v", t.copy.ID, t.host.Self.Node, t.host.Clocks.Tie)
 }
 
-func startsLife(op shard.Op) bool {
-	return op.Expiry == shard.ExpiryAfter && op.Number > 0 || command.MaySetLifetime(&op)
-}
+// startsLife says nothing of a command, whose evaluation finds that out.
+func startsLife(op shard.Op) bool { return op.Expiry == shard.ExpiryAfter && op.Number > 0 }
 
 // unloggedOps returns the ops that have yet to be evaluated. The log may hold a write, or the start of a series (W2).
 func (t *Term) unloggedOps(w *shard.Write) []shard.Op {
