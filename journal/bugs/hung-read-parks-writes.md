@@ -14,6 +14,6 @@ With the whole disk hung, one blind put to any shard of that primary ended the w
 Measuring at the file, and not at the waiting write, tells a hung device from a busy one: a write that visits a thousand cold members can wait seconds while reads end all the time.
 A node whose own reads hang takes over from no slow primary. So reads that hang everywhere cost at most one handover for each node, which is how that node finds out.
 
-**Left.** One read that hangs while others end goes unnoticed, and an orderly stop can wait for a hung read.
+**Left.** An orderly stop can wait for a hung read. One read that hangs while others end [was fixed later](one-hung-read-goes-unnoticed.md).
 
 **Tests.** `TestAPrimaryWhoseReadsHangIsReplaced` on real processes, and the stories `TestAPrimaryWhoseReadsHangGivesWay` and `TestReadsThatHangOnEveryMemberMoveNoShard`.

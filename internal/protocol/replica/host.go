@@ -65,6 +65,7 @@ type World struct {
 	Observer  Observer
 	Scripts   command.Interpreter // Or nil.
 	OnBug     command.OnBug
+	Fetch     FetchElements // Or nil.
 }
 
 // Effort counts the work that one message can set off many times over. The simulator charges for it.

@@ -94,3 +94,12 @@ type State interface {
 	// applied, so that new writes should be shed.
 	Backlogged() bool
 }
+
+// FetchElements reads many elements side by side, outside any step, and returns them by their keys. It may leave any out.
+type FetchElements func(id shard.ID, keys []shard.ElementKey, cancelled func() bool) map[string]Fetched
+
+// Fetched is what Rows.Element has returned.
+type Fetched struct {
+	Value []byte
+	Found bool
+}

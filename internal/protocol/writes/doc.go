@@ -56,6 +56,7 @@
 //   - The worker sees the entries that were not yet applied, so it waits for no commit.
 //   - The primary logs the effects only if it still leads, the write's deadline has not passed, and no other attempt
 //     has taken its id. Otherwise nothing was written.
+//   - It reads many members that are not in memory side by side (coldelements.go).
 //   - A shard has one long write at work at a time, so shards take turns.
 //
 // # W7 Claims

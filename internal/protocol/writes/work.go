@@ -44,9 +44,14 @@ func (t *Term) startWork(r *request) {
 	} else if !r.fetched {
 		task.Keys, r.fetched = KeysLookedUp(r.write), true
 	}
+	fetch := t.host.Fetch
 	task.Run = func() {
-		if !k.cancelled.Load() {
+		switch {
+		case k.cancelled.Load():
+		case fetch == nil || reachesFurther(w):
 			k.run(w.Ops)
+		default:
+			k.runFetching(w.Ops, fetch)
 		}
 	}
 	task.Done = func() {

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,34 +19,46 @@ const maxQuickBytes = 64 << 10
 // Cold reports that reads of the disk have lately had to wait for the device.
 func (s *Store) Cold(now shard.Instant) bool { return int64(now) < s.disk.reads.coldUntil.Load() }
 
-// ReadsWaited returns how long reads have waited for the device without the end of any, or zero.
-func (s *Store) ReadsWaited(now shard.Instant) time.Duration {
-	if s.disk.reads.waiting.Load() == 0 {
-		return 0
-	}
-	return max(0, now.Sub(shard.Instant(s.disk.reads.progressAt.Load())))
-}
+// loneHangAfter is a wait that no queue of a busy device explains, whatever other reads have ended meanwhile.
+const loneHangAfter = 5 * time.Second
+
+// ReadsWaited returns how long reads have waited for the device without the end of any, or how long one has hung, or zero.
+func (s *Store) ReadsWaited(now shard.Instant) time.Duration { return s.disk.reads.waited(now) }
 
 // deviceReads follows the reads that the page cache could not answer.
 type deviceReads struct {
-	waiting    atomic.Int32
-	progressAt atomic.Int64 // When one last ended, or began while none waited.
-	coldUntil  atomic.Int64
+	mu        sync.Mutex
+	waiting   []shard.Instant // When each began, in order.
+	endedAt   shard.Instant   // When one last ended.
+	coldUntil atomic.Int64
+}
+
+func (r *deviceReads) waited(now shard.Instant) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.waiting) == 0 {
+		return 0
+	}
+	if oldest := now.Sub(r.waiting[0]); oldest >= loneHangAfter {
+		return oldest
+	}
+	return max(0, now.Sub(max(r.waiting[0], r.endedAt)))
 }
 
 func (r *deviceReads) begin() (now shard.Instant) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	now = clock.Now()
-	if r.waiting.Load() == 0 {
-		r.progressAt.Store(int64(now))
-	}
-	r.waiting.Add(1)
+	r.waiting = append(r.waiting, now)
 	return now
 }
 
 func (r *deviceReads) end(began shard.Instant) {
 	now := clock.Now()
-	r.progressAt.Store(int64(now))
-	r.waiting.Add(-1)
+	r.mu.Lock()
+	i := slices.Index(r.waiting, began)
+	r.waiting, r.endedAt = slices.Delete(r.waiting, i, i+1), now
+	r.mu.Unlock()
 	if now.Sub(began) >= deviceRead {
 		r.coldUntil.Store(int64(now.Add(coldFor)))
 	}
