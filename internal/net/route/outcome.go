@@ -73,7 +73,9 @@ func (r *Router) answered(p *peer, response *wire.Response, now shard.Instant) {
 }
 
 func (r *Router) refused(c *call, p *peer, response *wire.Response, now shard.Instant) {
-	c.unsure = c.unsure || response.Code == wire.Unknown
+	if response.Code == wire.Unknown {
+		c.unsure, c.suspicion.unanswered = true, true
+	}
 	if p.gateway && response.Refusal == GatewayBusy {
 		p.window.refused(p.inFlight, now)
 	}
@@ -93,7 +95,7 @@ func (r *Router) refused(c *call, p *peer, response *wire.Response, now shard.In
 	switch {
 	case response.Code == wire.Conflict && c.plan.Postmark != nil:
 		r.repost(c, now)
-	case c.plan.Node != "" || !retriable(response.Code), c.verb == wire.Revise && response.Code == wire.Trimmed:
+	case c.plan.Node != "" || !retriable(response.Code), isSuspected(&response.Refusal), c.verb == wire.Revise && response.Code == wire.Trimmed:
 		r.fail(c, c.last)
 	case response.Code == wire.Overloaded:
 		p.leaveDirect(c, now)
@@ -120,7 +122,7 @@ func (r *Router) lost(c *call, p *peer, why Error, now shard.Instant) {
 	case c.verb == wire.Change:
 		r.writeFailed(c, p, now)
 	default:
-		r.hedge(c, now)
+		r.readBroken(c, now)
 	}
 }
 

@@ -37,6 +37,9 @@ type outbox struct {
 // add never blocks. A flush must follow.
 func (a *answers) add(o *outbox, response *wire.Response) {
 	o.mu.Lock()
+	if wire.NeedsOwnFrame(response.Entries) {
+		o.send()
+	}
 	first := o.frame == nil
 	if first {
 		o.frame = spareFrames.Get().(*[]byte)
