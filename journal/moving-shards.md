@@ -146,7 +146,7 @@ A new copy's log began at its snapshot, so a `Watch` from before that got `TRIMM
 | Old nodes keep their copies for a while | Delays every drain, and the time is a guess. |
 | **Send the donor's log after the snapshot** | Chosen, and the only one built. It is appended and never applied, and T7 already keeps a log that passes through the state. It adds at most a log's 256 MiB to all of a group's shards. |
 
-If that transfer fails, the copy goes on without it. A donor's own log [may be short](bugs/move-takes-short-log.md).
+If that transfer fails, it [goes on from another source](bugs/donor-restart-drops-the-past.md), and the copy goes on without it only once all have failed. A donor's own log [may be short](bugs/move-takes-short-log.md).
 
 ## Size and load, on real processes
 

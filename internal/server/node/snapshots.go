@@ -151,13 +151,7 @@ func (s *snapshots) download(ctx context.Context, id shard.ID, donor shard.NodeI
 	s.node.Threads.Busy(true)
 	defer s.node.Threads.Busy(false)
 	began := time.Now()
-	received := func(bytes int) {
-		count.Add(int64(bytes))
-		s.node.snapshotBytes.Add(uint64(bytes))
-		if !s.node.hurries(began) {
-			_ = s.moves.Wait(ctx, id, bytes) // The context also ends the transfer.
-		}
-	}
+	received := s.pacer(ctx, id, began, count)
 	fetch, deletedSince := transfer.Fetch, began
 	if by.files {
 		fetch, deletedSince = s.fetchFiles, began.Add(-s.node.maxUnpurged())
@@ -166,12 +160,23 @@ func (s *snapshots) download(ctx context.Context, id shard.ID, donor shard.NodeI
 	for retries := 0; ; retries++ {
 		at, err := fetch(ctx, s.dialer(donor), by.begin, id, atLeast, received, allow)
 		if err == nil && !by.measures && s.node.layout.Load().Arriving(id, s.node.ID) && s.node.urgency(id, s.node.ID) != core.Urgent {
-			s.fetchPast(ctx, id, donor, at, received)
+			s.fetchPast(id, donor, at, s.pacer(s.ctx, id, began, count))
 		}
 		if !errors.Is(err, transfer.ErrBusy) || retries == busyRetries {
 			return err
 		}
 		time.Sleep(rand.N(busyWait))
+	}
+}
+
+// pacer returns what counts the bytes of a download, and holds it to the pace of moves.
+func (s *snapshots) pacer(ctx context.Context, id shard.ID, began time.Time, count *atomic.Int64) func(bytes int) {
+	return func(bytes int) {
+		count.Add(int64(bytes))
+		s.node.snapshotBytes.Add(uint64(bytes))
+		if !s.node.hurries(began) {
+			_ = s.moves.Wait(ctx, id, bytes) // The context also ends the transfer.
+		}
 	}
 }
 
@@ -189,7 +194,7 @@ func (s *snapshots) dialer(donor shard.NodeID) transfer.Dial {
 }
 
 // fetchPast gives a new copy the log before its snapshot. The nodes that have it may be about to go, and change feeds still read it.
-func (s *snapshots) fetchPast(ctx context.Context, id shard.ID, donor shard.NodeID, snapshot shard.Point, received func(int)) {
+func (s *snapshots) fetchPast(id shard.ID, donor shard.NodeID, snapshot shard.Point, received func(int)) {
 	n := s.node
 	var config shard.Config
 	n.engine.step(func(c *core.Core) { config = c.Config(id) })
@@ -198,8 +203,8 @@ func (s *snapshots) fetchPast(ctx context.Context, id shard.ID, donor shard.Node
 	for _, source := range sources {
 		dials = append(dials, s.dialer(source))
 	}
-	best := transfer.LongestPast(ctx, dials, n.log, id, snapshot)
-	if err := transfer.FetchPast(ctx, dials[best], n.log, id, snapshot, n.admitPast, received); err != nil && ctx.Err() == nil {
-		n.Logger.Info("a new copy's log starts at its snapshot", "shard", id, "donor", sources[best], "reason", err)
+	// It outlasts the snapshot's context, which ends with the donor.
+	if err := transfer.FetchPast(s.ctx, dials, n.log, id, snapshot, n.admitPast, received); err != nil && s.ctx.Err() == nil {
+		n.Logger.Info("a new copy's log starts at its snapshot", "shard", id, "sources", sources, "reason", err)
 	}
 }

@@ -115,5 +115,5 @@ func TestNoHoldOfTheLogOutlastsTheTimeForErasure(t *testing.T) {
 	dial := serve(t, NewDonor(Options{Store: store, Log: logWith(t, shard.Point{}, entries), MaxAge: maxAge, Renews: true, Hold: hold}))
 	at, err := Fetch(t.Context(), dial, storeWith(t, 0).BeginInstall, testShard, 0, nil, nil)
 	check(t, err)
-	check(t, FetchPast(t.Context(), dial, logWith(t, shard.Point{}, nil), testShard, at, keepAll, func(int) {}))
+	check(t, FetchPast(t.Context(), []Dial{dial}, logWith(t, shard.Point{}, nil), testShard, at, keepAll, func(int) {}))
 }

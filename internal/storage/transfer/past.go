@@ -38,16 +38,40 @@ type Log interface {
 	Commit(shard.ID, shard.Position)
 }
 
-// FetchPast puts into log what a donor still has of the entries up to a snapshot that
+// FetchPast puts into log what some sources still have of the entries up to a snapshot that
 // was just installed. The copy must still be frozen. received is told of each chunk's bytes.
+// It takes the longest past, and if that source fails goes on from another. It returns an error once all have failed.
 //
 // The log never starts below its present end, so nothing that the frozen copy reads
 // changes. After an error it does not reach the snapshot, and so restarts there (T7).
 // It also starts after the last entry that keep refuses, which is never written.
-func FetchPast(ctx context.Context, dial Dial, log Log,
+func FetchPast(ctx context.Context, sources []Dial, log Log,
 	id shard.ID, snapshot shard.Point, keep func(shard.Entry) bool, received func(bytes int),
-) error {
-	want := span{protocolVersion, id, log.Extent(id).Last.Position, snapshot.Position}
+) (err error) {
+	p := past{log: log, id: id, snapshot: snapshot, keep: keep, received: received}
+	for sources = slices.Clone(sources); len(sources) > 0; {
+		best := longestPast(ctx, sources, log, id, snapshot)
+		if err = p.fetch(ctx, sources[best]); err == nil || ctx.Err() != nil {
+			break
+		}
+		sources = slices.Delete(sources, best, best+1)
+	}
+	return err
+}
+
+// past is one call of FetchPast.
+type past struct {
+	log      Log
+	id       shard.ID
+	snapshot shard.Point
+	keep     func(shard.Entry) bool
+	received func(bytes int)
+	begun    bool // The log holds only what this call has put there.
+}
+
+func (p *past) fetch(ctx context.Context, dial Dial) error {
+	log, id, snapshot, end := p.log, p.id, p.snapshot, p.log.Extent(p.id).Last
+	want := span{protocolVersion, id, end.Position, snapshot.Position}
 	if want.After >= want.Through {
 		return nil
 	}
@@ -56,7 +80,10 @@ func FetchPast(ctx context.Context, dial Dial, log Log,
 		return err
 	}
 	defer hangUp()
-	for log.Reset(id, last); last.Position < snapshot.Position; {
+	if !p.begun || last != end {
+		log.Reset(id, last)
+	}
+	for p.begun = true; last.Position < snapshot.Position; {
 		payload, err := expect(s, chunkFrame, maxPastFrameBytes)
 		if err != nil {
 			return err
@@ -67,7 +94,7 @@ func FetchPast(ctx context.Context, dial Dial, log Log,
 		}
 		last = entries[len(entries)-1].Point
 		for i, e := range slices.Backward(entries) {
-			if !keep(e) {
+			if !p.keep(e) {
 				log.Reset(id, e.Point)
 				entries = entries[i+1:]
 				break
@@ -77,7 +104,7 @@ func FetchPast(ctx context.Context, dial Dial, log Log,
 			log.Append(id, entries)
 			log.Commit(id, last.Position)
 		}
-		received(len(payload))
+		p.received(len(payload))
 	}
 	return nil
 }
@@ -98,9 +125,9 @@ func openPast(ctx context.Context, dial Dial, want span) (s *stream, base shard.
 	return s, base, hangUp, err
 }
 
-// LongestPast returns the index of the source whose log reaches furthest back from a snapshot. It
+// longestPast returns the index of the source whose log reaches furthest back from a snapshot. It
 // prefers the earlier ones, and passes over those that do not answer within a moment.
-func LongestPast(ctx context.Context, sources []Dial, log Log, id shard.ID, snapshot shard.Point) (best int) {
+func longestPast(ctx context.Context, sources []Dial, log Log, id shard.ID, snapshot shard.Point) (best int) {
 	want := span{protocolVersion, id, log.Extent(id).Last.Position, snapshot.Position}
 	for i, reach := 0, want.Through; len(sources) > 1 && i < len(sources) && reach > want.After; i++ {
 		asking, cancel := context.WithTimeout(ctx, pastPatience)

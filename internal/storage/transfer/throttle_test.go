@@ -42,7 +42,7 @@ func TestEitherEndKeepsThePaceAndBothAreNoSlower(t *testing.T) {
 				}
 				at, err := Fetch(t.Context(), dial, storeWith(t, 0).BeginInstall, testShard, 0, received, nil)
 				check(t, err)
-				check(t, FetchPast(t.Context(), dial, logWith(t, shard.Point{}, nil), testShard, at, keepAll, received))
+				check(t, FetchPast(t.Context(), []Dial{dial}, logWith(t, shard.Point{}, nil), testShard, at, keepAll, received))
 				if taken := time.Since(began); total < 20_000_000 || taken.Seconds() > 1.01*float64(total)/bytesPerSecond {
 					t.Errorf("%d bytes took %v", total, taken)
 				}
