@@ -40,7 +40,7 @@ Twelve nodes under 60,000 writes/s took 7.9, 8.6 and 8.0 cores, against 9.5, 8.2
 
 ## The price of an earlier swap
 
-The patience is as long as it was. But a stall that ended while the joiner caught up used to cost no seat, and now it does. A stall that ends within the last 250 ms leaves an intent, which a swap that changes nothing ends 10 s later.
+The patience is as long as it was. But a stall that ended while the joiner caught up used to cost no seat, and now it does. A stall that ended within the last 250 ms also left an intent, which a swap that changes nothing ended 10 s later. [That early claim was taken out again](bugs/early-claim-outlives-a-hiccup.md).
 These are eight simulated hours of [`BenchmarkStalls`'s stalls](timeline-of-a-failover.md#the-price-of-less-patience) on twelve nodes in three regions, as evictions, takeovers and all swaps. Separate machines fit the last column.
 
 | The primary recruits | Power 2 | Power 3 | Power 4 |

@@ -6,9 +6,9 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// Between regions, a joiner needs several round trips to catch up, and a large group's followers need one or two to save its name (S10).
-// Writes wait for both. So a primary spends the end of its patience with a silent member on them, as a successor does.
-// It proposes nothing until that patience has ended. If the member answers first, the joiner is dropped and the claim withdrawn.
+// Between regions, a joiner needs several round trips to catch up, and writes wait for that. So a primary spends the end of
+// its patience with a silent member on it. If the member answers first, the joiner is dropped. No intent names it until the
+// patience has ended, since a withdrawn one is in force again after a loss of power, and the shard would wait for that joiner (S10).
 // journal/a-failovers-burst.md has the gain and the price.
 
 // evictionLead is how long before the end of its patience a primary begins.
@@ -46,4 +46,4 @@ func (p *primary) recruitsAhead(members []shard.Member) bool {
 }
 
 // writesWait reports that some member acknowledges nothing.
-func (p *primary) writesWait() bool { return p.acknowledging() < shard.FullSet || p.doubted != nil }
+func (p *primary) writesWait() bool { return p.acknowledging() < shard.FullSet }
