@@ -29,6 +29,19 @@ func testDatabases(t *testing.T, c *cascade.Client) {
 		t.Errorf("the feed has %+v", seen)
 	}
 
+	must(fifth.Put(ctx, "", nil))
+	for r, want := range map[cascade.Range][]string{{Limit: 1}: {"", "a", "c"}, {Reverse: true}: {"c", "a", ""}} {
+		var keys []string
+		for item, err := range fifth.ScanAll(ctx, r) {
+			if keys = append(keys, must(item, err).Key); len(keys) > len(want) {
+				break
+			}
+		}
+		if !slices.Equal(keys, want) {
+			t.Errorf("%+v gave %q", r, keys)
+		}
+	}
+
 	const stored = "cascade:restoring:{}0005}a"
 	wantError(t, failure(c.Get(ctx, stored)), cascade.ErrInvalid)
 	wantError(t, failure(c.MultiGet(ctx, []string{stored})), cascade.ErrInvalid)

@@ -16,9 +16,18 @@ const defaultPageRows = 1000
 // Range selects keys in order.
 type Range struct {
 	Prefix  string // In database 0, it must hold a whole {tag}.
-	From    string // Exclusive. Empty starts at the first key, or with Reverse the last.
+	From    string // Exclusive. Empty starts at the first key, or with Reverse the last. See Past.
 	Limit   int    // Rows in a page: 1,000 by default, 10,000 at most.
 	Reverse bool
+
+	fromIsKey bool // Even if it is empty.
+}
+
+// Past returns what is left of the range after a key. Unlike setting From, that
+// also works for the empty key, which a numbered database may hold.
+func (r Range) Past(key string) Range {
+	r.From, r.fromIsKey = key, true
+	return r
 }
 
 // Page is the start of a Range at exactly one position. A page also ends after
@@ -38,7 +47,7 @@ func (s *Session) scanRequest(r Range, plan route.Plan, opts []ReadOption) (*wir
 	req := &wire.Request{Verb: wire.Scan, Shard: shard.Of(prefix, s.client.shards), Range: shard.Range{
 		Prefix: prefix, Limit: cmp.Or(r.Limit, defaultPageRows), Reverse: r.Reverse,
 	}}
-	if r.From != "" {
+	if r.From != "" || r.fromIsKey {
 		req.Range.From, _ = s.database.Store([]byte(r.From))
 	}
 	plan, err = s.prepare(req, plan, opts)
@@ -64,7 +73,7 @@ func pageOf(r *route.Result) (Page, error) {
 	return page, nil
 }
 
-// Scan reads one page. For the next, set From to this page's last key.
+// Scan reads one page. For the next, give this page's last key to Range.Past.
 func (s *Session) Scan(ctx context.Context, r Range, opts ...ReadOption) (Page, error) {
 	req, plan, err := s.scanRequest(r, s.client.plan(ctx), opts)
 	if err != nil {
@@ -100,7 +109,7 @@ func (s *Session) ScanAll(ctx context.Context, r Range, opts ...ReadOption) iter
 				if !yield(Item{Row: row, Shard: page.Shard, Position: page.Position, Node: page.Node}, nil) {
 					return
 				}
-				rest.From = row.Key
+				rest = rest.Past(row.Key)
 			}
 		}
 	}
