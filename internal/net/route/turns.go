@@ -72,7 +72,7 @@ func (t *turn) restart(now shard.Instant) { *t = turn{began: now, busyUntil: t.b
 func (r *Router) countStreams(now shard.Instant) {
 	r.streams = 0
 	for _, g := range r.groups {
-		if now < g.turn.busyUntil && !g.reader.gateway {
+		if now < g.turn.busyUntil && g.reader != nil && !g.reader.gateway {
 			r.streams++
 		}
 	}
