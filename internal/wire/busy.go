@@ -13,7 +13,7 @@ type Overworked struct{}
 
 func (*Overworked) walk(*codec) {}
 
-// Contended follows a Pong from a node of release 6e8a7280 that has to share its processors. It is ignored.
+// Contended is no longer sent, and only keeps its kind's number.
 type Contended struct{ By uint8 }
 
 func (m *Contended) walk(c *codec) { number(c, &m.By) }

@@ -17,9 +17,9 @@
 //
 // With the verb Cut, a node or gateway asks the primary of several shards for their commit positions at one instant.
 //
-// A node says with the message Silence that nothing from a fellow member reaches it. Only 6e8a7280 sends Contended,
-// which is ignored. It also tries one live lane each second with Knock, which KnockHeard answers on the control lane,
-// so that status can name a node that sends only pings.
+// A node says with the message Silence that nothing from a fellow member reaches it. It also tries one live lane
+// each second with Knock, which KnockHeard answers on the control lane, so that status can name a node that sends only
+// pings.
 //
 // With Trace, a gateway asks a copy's log how some named keys have changed after a position. Any token will do. The
 // answer has no other key, and has values only on request and from the last 5 s.
@@ -38,7 +38,7 @@
 // and Revise itself, and ReviseAfresh once it has asked a node. Its answer to Reach is "cut off" if it hears no node,
 // and "stalled" if the shard's writes have found no way for 3 s. With Withdraw, a client says that nobody waits any
 // more for the request with that id: any at a gateway, or a Get with queries at a node. It has no answer of its own. A
-// client whose hello has level 4 or more also gets the code 7d, in the form of a refusal, while a long query is getting
+// client also gets the code 7d, in the form of a refusal, while a long query is getting
 // on. Its answer is then still to come.
 //
 // HandOver and Depart come only from nodes of 6e8a7280, with the admin token, and are answered at once with nothing.
@@ -49,7 +49,7 @@
 // also give the cluster's time of day in Unix milliseconds: the welcome in wall, and the answer in place of its
 // position. It shows a client that its own machine was paused (W2). One wrong clock can put it ahead. The verb
 // AgreedTime gives a time of day that two hosts have shown, or is refused. If a read's count of time is over 0.1 s
-// behind, a client of feature level 4 also gets an answer to Time unasked, under the greatest call id. A client uses
+// behind, a client also gets an answer to Time unasked, under the greatest call id. A client uses
 // the readings to put prefixes before its requests. Each is a zero byte, a tag and varints on the node's clock.
 //
 //   - Tag 7f holds a reading, and that reading plus the most time that can have passed since. When the reads that

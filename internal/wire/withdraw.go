@@ -5,5 +5,4 @@ package wire
 const Withdraw Verb = 40
 
 // Working is a Code that ends no attempt. It says that a long query is getting on, and its answer is still to come.
-// Only a client whose greeting names shard.Level4 is sent it.
 const Working Code = 0x7d

@@ -173,7 +173,6 @@ func (c *Core) handle(from *peer.Peer, a wire.Addressed) {
 		c.tellTime(from, m)
 	case *wire.LateFollowers:
 		from.Below.LateFollowers = *m
-	case *wire.Contended:
 	case *wire.Silence:
 		from.OnSilence(m)
 	case *wire.Knock:

@@ -37,8 +37,8 @@
 //   - If the sender's queue holds writes of a greedy token: those of tokens with far fewer go first.
 //   - If the sender's queue holds a write that could no longer be answered by its deadline: it is refused.
 //
-// A Go client of 6e8a7280 knows no credits. If over 512 connections wait for a step, and the first has for 400 ms, the
-// primary refuses the new writes that come straight to it.
+// Credits cannot hold back a crowd, since each connection has at least one. If over 512 connections wait for a step,
+// and the first has for 400 ms, the primary refuses the new writes that come straight to it.
 //
 // # After an outage
 //

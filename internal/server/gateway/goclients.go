@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -160,7 +159,7 @@ func (c *goClient) take(req *wire.Request) {
 	out := wire.Response{Call: req.Call, Verb: req.Verb}
 	bad := c.rights.Admit(req)
 	if bad == nil {
-		bad = cmp.Or(req.CheckAt(c.level), req.Check(c.router.Layout().Shards()))
+		bad = req.Check(c.router.Layout().Shards())
 	}
 	switch {
 	case req.Verb == wire.Withdraw:
@@ -186,7 +185,7 @@ func (c *goClient) outlook(id shard.ID) wire.Outlook {
 	switch {
 	case c.cluster.silence() > unreadyAfter:
 		return wire.CutOff
-	case c.level >= shard.Level4 && c.router.Stranded(id, unreadyAfter): // An older client names no shard.
+	case c.router.Stranded(id, unreadyAfter):
 		return wire.Stalled
 	}
 	return wire.Reached
@@ -218,7 +217,7 @@ func (c *goClient) pass(req *wire.Request) *wire.Refusal {
 	if req.Verb.Listens() { // The node sees only the gateway's token.
 		req.Interest.Listener = auth.ListenerOf(c.rights.Name, req.Interest.Listener)
 	}
-	if len(req.Queries) > 0 && c.level >= shard.Level4 {
+	if len(req.Queries) > 0 {
 		plan.Audience = route.Tell(c.outbox.conn, t.call)
 	}
 	p := sparePassed.Get().(*passed)

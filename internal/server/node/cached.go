@@ -17,8 +17,7 @@ func (c *client) decodeGet(frame []byte) (rest []byte, taken bool) {
 	get, sent := wire.PlainGet{}, c.sent
 	rest, plain := get.Decode(frame, &sent)
 	if !plain || int(get.Key.Shard) >= len(c.node.reads.copyViews) || get.MaxAge <= 0 || get.MaxAge > shard.MaxAge ||
-		len(get.Key.Key) > shard.MaxKeyBytes || sent != c.getsSent && len(c.gets) > 0 || !c.rights.Within.HasKey(get.Key.Key) ||
-		c.level < shard.Level5 && shard.InDatabase(get.Key.Key) {
+		len(get.Key.Key) > shard.MaxKeyBytes || sent != c.getsSent && len(c.gets) > 0 || !c.rights.Within.HasKey(get.Key.Key) {
 		return frame, false
 	}
 	c.sent, c.getsSent = sent, sent

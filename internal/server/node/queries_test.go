@@ -169,13 +169,12 @@ func TestALongQueryStopsOnceItsCallerHasLeft(t *testing.T) {
 func TestALongQueryTellsOfItsWorkAndCanBeWithdrawn(t *testing.T) {
 	n := nodeWithSet(t, []byte("set"))
 	for _, test := range []struct {
-		level     shard.Level
 		withdrawn bool
 		first     wire.Code
-	}{{shard.Level4, false, wire.Working}, {shard.Level4, true, wire.Unavailable}, {shard.Level3, false, wire.OK}} { // A client of c8817e44 gets only the answer.
+	}{{false, wire.Working}, {true, wire.Unavailable}} {
 		here, there := net.Pipe()
 		defer there.Close()
-		c := &client{ctx: t.Context(), node: n, conn: link.NewConn(here), level: test.level, querying: make(bulk, 1)}
+		c := &client{ctx: t.Context(), node: n, conn: link.NewConn(here), querying: make(bulk, 1)}
 		c.readRoom.client = c
 		for range cap(n.reads.bulk) {
 			n.reads.bulk.enter()

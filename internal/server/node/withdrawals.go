@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/cascade-kv/cascade/internal/net/route"
-	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -17,7 +16,7 @@ type openQueries struct {
 
 // open gives a waiting read its context.
 func (c *client) open(z *sleeper) {
-	if z.ctx = c.ctx; !mayBeLong(z.req) || c.level < shard.Level4 {
+	if z.ctx = c.ctx; !mayBeLong(z.req) {
 		return
 	}
 	z.ctx, z.withdraw = context.WithCancel(route.WithAudience(c.ctx, route.Tell(c.conn, z.req.Call)))
