@@ -34,6 +34,7 @@ type script func(shard.NodeID, *wire.Request, *wire.Response) bool
 func startScripted(t *testing.T, trouble script) string {
 	home := placement.Home{Members: []shard.NodeID{"n0", "n1", "n2"}}
 	layout := &placement.Layout{Cluster: "fake", Version: 1, Groups: make([]placement.Group, 1), Homes: []placement.Home{home, home}}
+	layout.Levels = shard.Levels{Level: shard.NewestLevel, Needs: shard.NewestLevel}
 	listeners := map[shard.NodeID]net.Listener{}
 	for i := range 5 {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
