@@ -33,8 +33,7 @@ Four details were easy to get wrong.
 
 ## A client that leaves
 
-A blocked connection waits in a read, so it meets a hang-up at once, and it asks the kernel again before each try. That leaves the time of one commit. The server could push such a value back, since no byte of the reply has been sent.
-That was rejected: the key may have been deleted or erased meanwhile, and the push would bring a user's data back.
+A blocked connection waits in a read, so it meets a hang-up at once, and it asks the kernel again before each try. That leaves the time of one commit. [Pushing such a value back](popped-values.md) was tried, and brought deleted data back.
 
 ## Checks
 

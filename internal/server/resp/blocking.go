@@ -53,8 +53,11 @@ func (c *conn) block(a args) {
 		return
 	}
 	b := &blocked{conn: c, step: c.commandStep(call)}
-	b.step.reply = b.takeReply
-	b.try()
+	b.step.reply, b.step.blockingPop = b.takeReply, len(b.step.ops) > 0
+	if !b.try(!c.onlyInHand()) { // A pipeline must get all its replies, and a null one would be untrue without a try.
+		b.awaitClose()
+		return
+	}
 	if !b.empty {
 		return
 	}
@@ -68,6 +71,9 @@ func (c *conn) block(a args) {
 	id, _ := b.step.home(c.server.opts.Shards)
 	w, bad := c.server.waiters.Enter(id, wait, c.commandBytes, b.position, b.wake)
 	if bad != nil {
+		if b.step.blockingPop {
+			c.fenceAll(fenceBehind(bad))
+		}
 		c.fail(bad)
 		return
 	}
@@ -79,7 +85,11 @@ func (c *conn) block(a args) {
 			return
 		}
 		c.server.backend.session.Observe(id, w.CalledAt()) // A read must not ask a copy that has yet to hear of the change.
-		b.try()
+		if !b.try(false) {
+			w.Leave(0)
+			b.awaitClose()
+			return
+		}
 		if !b.empty {
 			w.Leave(b.position)
 			return
@@ -106,11 +116,25 @@ func (c *conn) pin(call command.Call) (_ command.Call, pinned bool) {
 	return call, pinned
 }
 
-// try writes the reply, unless the keys are empty.
-func (b *blocked) try() {
+// try writes the reply, unless the keys are empty. It does nothing if it would pop while the server stops, unless it must.
+func (b *blocked) try(must bool) (tried bool) {
+	c := b.conn
 	b.empty, b.position = false, 0
-	b.conn.startStep(&b.step)
-	b.conn.settle()
+	if b.step.blockingPop {
+		if !c.server.pops.enter(must) {
+			return false
+		}
+		defer func() { c.server.pops.leave(!b.empty && b.position != 0) }()
+	}
+	c.startStep(&b.step)
+	c.settle()
+	return true
+}
+
+// awaitClose holds a pop that a stopping server will not make. To close at once would make a worker drop its other connections too.
+func (b *blocked) awaitClose() {
+	b.await(nil, time.Time{})
+	b.giveUp()
 }
 
 func (b *blocked) takeReply(o *output, r *result) {
@@ -158,7 +182,7 @@ func (b *blocked) setReading(on bool, deadline time.Time) {
 	_ = b.conn.stream.socket.SetReadDeadline(deadline)
 }
 
-// await reports whether the room has called the waiter before a deadline, which may be zero. It reads ahead meanwhile,
+// await reports whether the room has called the waiter, if there is one, before a deadline, which may be zero. It reads ahead meanwhile,
 // since any hang-up ends the connection, as in Redis. So nothing is popped for a client that is known to have left.
 func (b *blocked) await(w *waiting.Waiter, deadline time.Time) (called bool) {
 	c, s := b.conn, &b.conn.stream
@@ -169,7 +193,7 @@ func (b *blocked) await(w *waiting.Waiter, deadline time.Time) (called bool) {
 	const firstChunkBytes = 64
 	chunk := make([]byte, firstChunkBytes)
 	for !called && !c.done && !c.closing() && (deadline.IsZero() || time.Now().Before(deadline)) {
-		switch called = w.CalledAt() != 0; {
+		switch called = w != nil && w.CalledAt() != 0; {
 		case called:
 		case s.backlog.size() >= afterGap.bytes || !s.hasBacklogRoom():
 			time.Sleep(fullLook)
@@ -186,6 +210,7 @@ func (b *blocked) await(w *waiting.Waiter, deadline time.Time) (called bool) {
 	c.done = c.done || called && link.CallerOf(s.socket).Gone
 	c.presence.movedAt = clock.Now() // It has not stood still, but listened.
 	c.presence.readAt = c.presence.movedAt
+	c.presence.lateEnd = 0 // The client is known to wait, so the next try has all its time.
 	c.retakeFloor(lent)
 	c.stamp()
 	return called && !c.done

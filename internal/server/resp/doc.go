@@ -26,6 +26,7 @@
 // below share one deadline of 7 s, so a stop ends within 8 s. A pipeline that is still arriving or being read then is
 // cut, as by a crash. A gateway has the same waits and the same deadline.
 //
+//   - It first stops only its blocking pops, and serves all else until half a second after the last of those (pops.go).
 //   - It waits up to 5 s for the rest of a pipeline with writes, whose end is a pause of 1.5 s. For whole commands
 //     that come under 1,200 bytes at a time, those times are a second and 0.1 s.
 //   - It waits up to a second for the EXEC of an open WATCH.

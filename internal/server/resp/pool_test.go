@@ -122,7 +122,7 @@ func TestAnEntryWaitsOnlyInACrowdAndBehindSeveralOthers(t *testing.T) {
 			t.Helper()
 			w, began := p.join(&lane{}, []*job{{step: step{ops: put([]byte("a"), nil)}}}, nil).pooledWrite, time.Now()
 			w.awaitCompany(crowded)
-			p.open = nil
+			clear(p.open[:])
 			if waited := time.Since(began); waited != want {
 				t.Errorf("an entry waited for %v, not %v", waited, want)
 			}

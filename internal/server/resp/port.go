@@ -37,7 +37,7 @@ func (s *Server) serve(p *port) error {
 	if err := s.openPort(p); err != nil {
 		return fmt.Errorf("accept Redis clients: %w", err)
 	}
-	if s.closing.Load() {
+	if s.portsClosed.Load() {
 		_ = p.Close() // Close may have closed it too.
 		return nil
 	}
@@ -45,7 +45,7 @@ func (s *Server) serve(p *port) error {
 		err := s.acceptOne(p)
 		switch {
 		case err == nil:
-		case s.closing.Load() || s.ctx.Err() != nil:
+		case s.portsClosed.Load() || s.ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
 			return fmt.Errorf("accept Redis clients: %w", err)
@@ -142,7 +142,7 @@ func (s *Server) admit(socket net.Conn, from *port) (rejecting bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case s.closing.Load():
+	case s.portsClosed.Load():
 		_ = socket.Close()
 	case len(s.conns) >= s.opts.MaxConnections && !s.strangers.Dismiss():
 		s.rejected++

@@ -19,6 +19,8 @@ type step struct {
 	reply   func(*output, *result)
 	// anywhere marks a script without keys, which a transaction may move to its own shard.
 	anywhere bool
+	// blockingPop marks a write whose client waits for its outcome past the timeout: see pops.go.
+	blockingPop bool
 	// sourceBytes is the size of a script that the client has named by its digest.
 	sourceBytes int
 
