@@ -20,7 +20,7 @@ const ListenKeys Verb = 35
 const ListenWidely Verb = 36
 
 // ListenChanges is ListenWidely for the changes of keys. Its Interest has the hashes of stored keys and of tags, and prefixes of stored keys.
-// Its Entries hold a Delete for each change of such a key, and each DeleteTag that may concern one. The answer has an Age. It needs Level5.
+// Its Entries hold a Delete for each change of such a key, and each DeleteTag that may concern one. The answer has an Age and Unswept. It needs Level5.
 const ListenChanges Verb = 37
 
 // CountListeners asks one node for each Listener of Shard, with its audiences for the Add of Interest, as JSON in Document. It needs Level5.
@@ -155,6 +155,20 @@ func (c *codec) channels(hashes *[]shard.ChannelHash) {
 	list(c, hashes, MaxInterest)
 	for i := range *hashes {
 		number(c, &(*hashes)[i])
+	}
+}
+
+// ages sends Age and Unswept as one number, each rounded up to milliseconds. Unswept takes the digits below a millisecond.
+// A node of Level5 leaves those zero, and to a server of that level they only make the Age some microseconds greater.
+func (c *codec) ages(r *Response) {
+	const ms = time.Millisecond
+	var both time.Duration
+	if r.Age > 0 {
+		both = (r.Age+ms-1)/ms*ms + (min(r.Unswept, shard.MaxAge)+ms-1)/ms
+	}
+	number(c, &both)
+	if c.decoding {
+		r.Age, r.Unswept = both/ms*ms, both%ms*ms
 	}
 }
 

@@ -57,7 +57,9 @@ type Response struct {
 	Document []byte
 	Count    int
 	// Age, unless it is zero, says that Position is past all that had committed so long before the request arrived.
-	Age     time.Duration
+	Age time.Duration
+	// Unswept comes with an Age. Position is past the delete of every key and field that had expired so long before the request arrived.
+	Unswept time.Duration
 	Clock   shard.Instant
 	Wall    shard.WallTime
 	Outlook Outlook
@@ -171,7 +173,7 @@ func (r *Response) walk(c *codec) {
 		c.entries(&r.Entries)
 	case ListenChanges:
 		c.entries(&r.Entries)
-		number(c, &r.Age)
+		c.ages(r)
 	case List:
 		c.listed(r)
 	case HandOver:

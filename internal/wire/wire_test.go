@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 )
@@ -143,7 +144,7 @@ func everyResponse() []Response {
 		{Verb: Get, Rows: keyless}, {Verb: Scan, Rows: all.Rows}, {Verb: Change, Outcome: all.Outcome, Parts: all.Parts},
 		{Verb: Follow, Entries: all.Entries}, {Verb: Locate, Config: all.Config}, {Verb: Describe, Document: all.Document},
 		{Verb: Change, Refusal: *Refuse(Unavailable, "not here"), Config: all.Config}, {Verb: Reach, Outlook: all.Outlook, Via: all.Via, Config: all.Config},
-		{Verb: ListenWidely, Entries: all.Entries}, {Verb: ListenChanges, Entries: all.Entries, Age: all.Age}, {Verb: CountListeners, Document: all.Document},
+		{Verb: ListenWidely, Entries: all.Entries}, {Verb: ListenChanges, Entries: all.Entries, Age: 200 * time.Millisecond, Unswept: 3 * time.Second}, {Verb: CountListeners, Document: all.Document},
 		{Verb: Listen, Entries: all.Entries}, {Verb: Trace, Entries: all.Entries}, {Verb: List, Rows: []shard.Row{{Key: []byte("k"), ExpiresAt: 1}}, Count: all.Count, Document: all.Document},
 	}
 	for i := range responses {

@@ -29,7 +29,7 @@ func hasMessage(e shard.Entry) bool {
 func (r *reads) listen(w *wait, hasRoom func(deadline shard.Instant) bool) (_ []shard.Entry, refusal *wire.Refusal, until *signal) {
 	id, asked := w.req.Shard, w.req.Interest
 	if w.proof.age == 0 && w.req.Verb == wire.ListenChanges {
-		w.proof = r.copyViews[id].proofFor(w.bound)
+		w.proof = r.proofOf(id, w.bound)
 	}
 	if asked.Listener == 0 {
 		w.looked = r.Applied(id)

@@ -35,6 +35,26 @@ const ageStep = 200 * time.Millisecond
 type proof struct {
 	age     time.Duration // Zero if there is none.
 	through shard.Position
+	sweep   sweep
+}
+
+// sweep says that a position is past the deletes of all that had expired some time before it was looked at.
+// A deadline changes a key at once, and its delete may be logged much later.
+type sweep struct {
+	lag     time.Duration
+	through shard.Position
+}
+
+func (r *reads) proofOf(id shard.ID, bound freshness.Bound) proof {
+	p := r.copyViews[id].proofFor(bound)
+	p.sweep = r.sweepOf(id)
+	return p
+}
+
+func (r *reads) sweepOf(id shard.ID) sweep {
+	now := r.node.engine.time.span().Latest
+	sweptTo, through := r.node.state.Swept(id, now)
+	return sweep{time.Duration(min(int64(now-sweptTo), shard.MaxAge.Milliseconds())) * time.Millisecond, through}
 }
 
 // proofFor finds the least age at which the read rule would admit a request. So a stopped clock counts as it does for a read (R4).
@@ -42,7 +62,7 @@ func (view *copyView) proofFor(bound freshness.Bound) proof {
 	now := clock.Now()
 	for bound.MaxAge = ageStep; bound.MaxAge <= shard.MaxAge; bound.MaxAge += ageStep {
 		if view.judge(bound, now) == freshness.Fresh {
-			return proof{bound.MaxAge, shard.Position(view.applied.Load())}
+			return proof{age: bound.MaxAge, through: shard.Position(view.applied.Load())}
 		}
 	}
 	return proof{}
@@ -54,4 +74,21 @@ func (p proof) ageAt(looked shard.Position) time.Duration {
 		return 0
 	}
 	return p.age
+}
+
+// lagAt is ageAt for a sweep.
+func (s sweep) lagAt(looked shard.Position) time.Duration {
+	if looked < s.through {
+		return shard.MaxAge
+	}
+	return s.lag
+}
+
+// unswept returns that of a request's answer. The deletes may have caught up while it waited.
+func (r *reads) unswept(w *wait) time.Duration {
+	lag := w.proof.sweep.lagAt(w.looked)
+	if lag > ageStep {
+		lag = min(lag, r.sweepOf(w.req.Shard).lagAt(w.looked))
+	}
+	return lag
 }

@@ -77,7 +77,8 @@ func (r *reads) advance(w *wait, hasRoom func(deadline shard.Instant) bool) (_ *
 		}
 		return out, nil
 	case req.Verb.IsFeed():
-		return &wire.Response{Call: req.Call, Verb: req.Verb, Position: w.looked, Entries: entries, Age: w.proof.ageAt(w.looked)}, nil
+		age, unswept := w.proof.ageAt(w.looked), r.unswept(w)
+		return &wire.Response{Call: req.Call, Verb: req.Verb, Position: w.looked, Entries: entries, Age: age, Unswept: unswept}, nil
 	}
 	r.meter.Read(req, w.arrival)
 	return &wire.Response{Call: req.Call, Verb: req.Verb}, nil

@@ -321,11 +321,11 @@ func (c *conn) answerFlow() {
 		}
 		c.midReply = true
 		p.answer(&c.out)
-		c.midReply = false
 		for _, j := range p.jobs { // No budget counts its rows from here on, and the client may be slow.
 			j.result = result{}
 		}
 		c.unanswered, f.farewell.replied = c.unanswered-p.fences, f.farewell.seen
+		c.endReply()
 		if c.flushIfFull(); p.leased > 0 || p.borrowed {
 			c.unload()
 		}

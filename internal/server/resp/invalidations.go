@@ -11,14 +11,15 @@ import (
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// Invalidations are sent as messages are, by whoever has the floor of a subscriber: see subscriber.go.
+// Invalidations are sent as messages are, by whoever has the floor of a subscriber: see subscriber.go. overdue.go sees to it that they are in time.
 
 // invalidationChannel is where a RESP2 client expects them.
 const invalidationChannel = "__redis__:invalidate"
 
 // inbox has the trackers whose invalidations go to one connection.
 type inbox struct {
-	reader atomic.Pointer[subscriber] // Nil while the connection has none.
+	reader    atomic.Pointer[subscriber] // Nil while the connection has none.
+	deadlines deadlines
 
 	mu      sync.Mutex
 	sources []*source
@@ -47,9 +48,6 @@ func (k *card) inbox() *inbox {
 }
 
 func (in *inbox) ready() {
-	if in == nil {
-		return
-	}
 	if s := in.reader.Load(); s != nil {
 		s.Ready()
 	}
@@ -111,7 +109,7 @@ func (c *conn) startTracking() {
 	c.becomeSubscriber()
 	s := &source{own: c.card.inbox()}
 	s.within.Store(c.login.within)
-	s.client = c.server.tracked.Open(func() { s.target.Load().ready() })
+	s.client = c.server.tracked.Open(func(due shard.Instant) { s.target.Load().readyBy(due) })
 	c.tracker = &tracker{Client: s.client, source: s}
 }
 
@@ -143,15 +141,32 @@ func (c *conn) stopTracking() {
 	}
 }
 
-// writeInvalidations puts those that have come so far among the replies.
-func (c *conn) writeInvalidations() {
-	if c.login.access != auth.None {
-		c.out.invalidations(c.subscriber.inbox, c.onlyListens(), c.flushMidBatch)
+// sendInvalidations sends those that have come so far, behind the replies so far.
+func (c *conn) sendInvalidations() {
+	if c.login.access == auth.None {
+		return
+	}
+	c.out.invalidations(c.subscriber.inbox, c.onlyListens(), func() {
+		c.flushMidBatch()
+		if len(c.stream.kept) > 0 {
+			c.sendOneByte()
+		}
+	})
+}
+
+// endReply follows each reply, so that no invalidation waits for the end of a long pipeline.
+func (c *conn) endReply() {
+	c.midReply = false
+	if s := c.subscriber; s != nil && s.inBatch && s.inbox.deadlines.anyWaiting() {
+		c.sendInvalidations()
 	}
 }
 
-// invalidations writes an inbox's, and calls flush whenever the buffer has a piece. As in Redis, a RESP2 client gets them only while it listens.
+// invalidations sends an inbox's by flush, which must empty the buffer. As in Redis, a RESP2 client gets them only while it listens.
 func (o *output) invalidations(in *inbox, listens bool, flush func()) {
+	in.deadlines.beginSending()
+	defer in.deadlines.endSending()
+	unsent := false
 	in.mu.Lock()
 	sources, broken := slices.Clone(in.sources), in.broken
 	in.broken = nil
@@ -161,6 +176,7 @@ func (o *output) invalidations(in *inbox, listens bool, flush func()) {
 		if o.Dialect == shard.RESP2 && !listens {
 			continue
 		}
+		unsent = unsent || all || len(keys) > 0
 		if all {
 			o.startInvalidation()
 			o.Null('$')
@@ -177,6 +193,9 @@ func (o *output) invalidations(in *inbox, listens bool, flush func()) {
 	for i := 0; i < len(broken) && o.Dialect == shard.RESP3; i++ {
 		o.push("tracking-redir-broken", 1)
 		o.Integer(broken[i])
+	}
+	if unsent && len(o.Buf) > 0 {
+		flush()
 	}
 }
 

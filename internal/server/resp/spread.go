@@ -61,6 +61,7 @@ func (c *conn) readParts(keys [][]byte, options readOptions) ([]result, *wire.Re
 		c.shared.end()
 		c.stampFor(options)
 	}
+	arrival := c.view.arrival
 	jobs, owners, bad := c.planSpread(keys, options)
 	if bad != nil {
 		return nil, bad
@@ -71,7 +72,7 @@ func (c *conn) readParts(keys [][]byte, options readOptions) ([]result, *wire.Re
 		return nil, bad
 	}
 	for _, j := range jobs {
-		c.trackNow(j.keys(), &j.result)
+		c.trackNow(j.keys(), &j.result, arrival)
 	}
 	return dealRows(jobs, owners)
 }
@@ -114,7 +115,10 @@ func (c *conn) readEach(parts []*job) {
 	var total scale
 	var waiting []*job
 	for _, j := range parts {
-		if c.request = *j.request; !c.answerNow(j.keep) {
+		c.request = *j.request
+		if c.tryRead() {
+			j.keep(&c.result)
+		} else {
 			waiting = append(waiting, j)
 		}
 		if total.weigh(&j.result); isRefused(j) {
@@ -161,7 +165,7 @@ func (c *conn) splitByShard(keys [][]byte, options readOptions) (jobs, owners []
 }
 
 // keep copies a result out of the connection's scratch space.
-func (j *job) keep(_ *output, r *result) {
+func (j *job) keep(r *result) {
 	j.result = *r
 	j.result.rows = make([]shard.Row, len(r.rows))
 	for i, row := range r.rows {

@@ -21,6 +21,8 @@ type step struct {
 	anywhere bool
 	// blockingPop marks a write whose client waits for its outcome past the timeout: see pops.go.
 	blockingPop bool
+	// untracked marks a step of a MULTI whose reads the client will not cache.
+	untracked bool
 	// sourceBytes is the size of a script that the client has named by its digest.
 	sourceBytes int
 

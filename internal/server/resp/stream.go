@@ -9,6 +9,8 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/net/poll"
+	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 )
 
 const (
@@ -52,6 +54,8 @@ type stream struct {
 	run   int    // Bytes read since a read last emptied the socket.
 	ended bool   // A read has met the end of the input.
 	kept  []byte // The last byte of the replies so far, if it has not been sent.
+
+	writeBegan atomic.Int64 // An Instant, or zero between writes.
 
 	mu       sync.Mutex
 	writing  bool
@@ -150,7 +154,7 @@ func (s *stream) send(replies []byte) error {
 		s.watchWrite()
 	}
 
-	_, err := s.socket.Write(replies)
+	err := s.writeSocket(replies)
 
 	s.mu.Lock()
 	rescuer := s.rescuer
@@ -162,6 +166,20 @@ func (s *stream) send(replies []byte) error {
 		_ = s.socket.SetDeadline(time.Time{})
 	}
 	return err
+}
+
+// writeSocket is for whoever has the floor.
+func (s *stream) writeSocket(p []byte) error {
+	s.writeBegan.Store(int64(clock.Now()))
+	_, err := s.socket.Write(p)
+	s.writeBegan.Store(0)
+	return err
+}
+
+// writesSince reports that one write has been in progress ever since a time. Any goroutine may call it.
+func (s *stream) writesSince(at shard.Instant) bool {
+	began := shard.Instant(s.writeBegan.Load())
+	return began != 0 && began <= at
 }
 
 // noteStall is called by a write that is about to wait.

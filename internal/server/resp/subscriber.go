@@ -19,6 +19,7 @@ type subscriber struct {
 	*pubsub.Subscription
 	server *Server
 	socket net.Conn
+	stream *stream // Only for writeSocket and writesSince.
 	inbox  *inbox
 	counts map[channelKind]int // The connection's own, as is inBatch.
 	// inBatch says that the connection has the floor.
@@ -42,7 +43,7 @@ func (s *subscriber) channels() int {
 // becomeSubscriber must be called within a batch.
 func (c *conn) becomeSubscriber() *subscriber {
 	if c.subscriber == nil {
-		c.subscriber = &subscriber{server: c.server, socket: c.stream.socket, inbox: c.card.inbox(), counts: map[channelKind]int{}, floor: make(chan struct{}, 1)}
+		c.subscriber = &subscriber{server: c.server, socket: c.stream.socket, stream: &c.stream, inbox: c.card.inbox(), counts: map[channelKind]int{}, floor: make(chan struct{}, 1)}
 		c.subscriber.Subscription = c.server.hub.Open(c.subscriber)
 		c.takeFloor()
 		c.subscriber.inbox.reader.Store(c.subscriber)
@@ -108,7 +109,7 @@ func (c *conn) yieldFloor() {
 
 // writeMessages puts the messages and invalidations that have come so far among the replies.
 func (c *conn) writeMessages() {
-	c.writeInvalidations()
+	c.sendInvalidations()
 	defer c.subscriber.Return()
 	for left := c.subscriber.Waiting(); left > 0 && c.login.access != auth.None; {
 		messages := c.subscriber.Borrow(flushBytes)
@@ -179,7 +180,7 @@ func (s *subscriber) send() {
 	o := messageBuffers.Get().(*output)
 	defer messageBuffers.Put(o)
 	flush := func() {
-		if _, err := s.socket.Write(o.Buf); err != nil {
+		if s.stream.writeSocket(o.Buf) != nil {
 			_ = s.socket.Close()
 			s.leave()
 		}

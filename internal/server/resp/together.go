@@ -23,8 +23,13 @@ func interleaved(jobs []*job, besideOthers bool) (n int) {
 		return 0
 	}
 	keys, size, changes := 0, 0, 0
-	var read map[string]bool
-	overwrites := func(op shard.Op) bool { return read[string(op.Key)] }
+	var read, tagsRead map[string]bool
+	overwrites := func(op shard.Op) bool {
+		if op.Kind == shard.OpDeleteTag {
+			return tagsRead[string(op.Key)]
+		}
+		return read[string(op.Key)]
+	}
 	for _, j := range jobs {
 		keys, size = keys+len(j.step.keys)+len(j.step.ops), size+j.step.writeBytes()
 		if !j.mayGoTogether() || keys > shard.MaxBatchKeys || size > maxMergedBytes {
@@ -36,9 +41,9 @@ func interleaved(jobs []*job, besideOthers bool) (n int) {
 		}
 		for _, key := range j.step.keys {
 			if read == nil {
-				read = map[string]bool{}
+				read, tagsRead = map[string]bool{}, map[string]bool{}
 			}
-			read[string(key)] = true
+			read[string(key)], tagsRead[string(shard.Tag(key))] = true, true
 		}
 		if n > 0 && j.kind != jobs[n-1].kind {
 			changes++

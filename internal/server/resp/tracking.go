@@ -40,7 +40,8 @@ func (t *tracker) beginCommand(cmd *handler, queuing bool) {
 		t.opted = t.opted && queuing
 		return
 	}
-	t.tracks = (t.mode == optIn) == t.opted && cmd.name != "watch"
+	chosen := (t.mode == optIn) == t.opted && cmd.name != "watch"
+	t.tracks = chosen || cmd.name == "exec" // Each step of a transaction has its own choice.
 	inTransaction := cmd.name == "multi" || queuing && cmd.name != "exec" && cmd.name != "discard"
 	t.opted = t.opted && (inTransaction || cmd.name == "client")
 }
@@ -49,17 +50,17 @@ func (t *tracker) beginCommand(cmd *handler, queuing bool) {
 func (t *tracker) letsHold() bool { return t == nil || t.mode == optIn && !t.opted }
 
 // track notes a read whose reply comes next. No invalidation is sent until that has been written.
-func (c *conn) track(id shard.ID, keys [][]byte, position shard.Position) {
+func (c *conn) track(id shard.ID, keys [][]byte, position shard.Position, arrival shard.Instant) {
 	c.midReply = true
 	for _, key := range keys {
-		c.tracker.Read(id, key, position)
+		c.tracker.Read(id, key, position, arrival)
 	}
 }
 
 // trackNow is track for the present command.
-func (c *conn) trackNow(keys [][]byte, r *result) {
+func (c *conn) trackNow(keys [][]byte, r *result, arrival shard.Instant) {
 	if c.tracker != nil && c.tracker.tracks && r.refusal == nil {
-		c.track(r.shard, keys, r.position)
+		c.track(r.shard, keys, r.position, arrival)
 	}
 }
 
@@ -94,7 +95,7 @@ func (t *tracker) writeOf(j *job) tracking.Write {
 	return w
 }
 
-// endTracked comes before the reply of a command of the flow. It writes the invalidations that must precede that, and tracks the command's reads.
+// endTracked comes before the reply of a command of the flow. It sends the invalidations that must precede that, and tracks the command's reads.
 func (c *conn) endTracked(p *ticket) {
 	t := c.tracker
 	for _, j := range p.jobs {
@@ -106,11 +107,11 @@ func (c *conn) endTracked(p *ticket) {
 			position = r.position
 		}
 		t.End(t.writeOf(j), position)
-		c.writeInvalidations()
+		c.sendInvalidations()
 	}
 	for _, j := range p.jobs {
 		if p.tracked && j.result.refusal == nil {
-			c.trackJob(j)
+			c.trackJob(j, p.arrival)
 		}
 	}
 }
@@ -125,22 +126,24 @@ func (j *job) outcome() *result {
 	return &j.result
 }
 
-func (c *conn) trackJob(j *job) {
+func (c *conn) trackJob(j *job, arrival shard.Instant) {
 	position := j.outcome().position
 	if j.changes() && position != 0 { // Its entry may go on to change what it has read.
 		position--
 	}
 	switch t := j.transaction; {
 	case t == nil && j.changes():
-		c.track(j.shard, j.step.scriptKeys(), position)
+		c.track(j.shard, j.step.scriptKeys(), position, arrival)
 	case t == nil:
-		c.track(j.shard, j.keys(), position)
+		c.track(j.shard, j.keys(), position, arrival)
 	case !t.broken:
 		for i := range t.steps {
-			if s := &t.steps[i]; len(s.ops) == 0 {
-				c.track(j.shard, s.keys, position)
-			} else {
-				c.track(j.shard, s.scriptKeys(), position)
+			switch s := &t.steps[i]; {
+			case s.untracked:
+			case len(s.ops) == 0:
+				c.track(j.shard, s.keys, position, arrival)
+			default:
+				c.track(j.shard, s.scriptKeys(), position, arrival)
 			}
 		}
 	}

@@ -65,6 +65,33 @@ var dialogues = map[string]string{
 		a GET @end => _
 		w MSET @1 v @end v => +OK
 		a => >['invalidate' ['@end']]`,
+	"opting in within a transaction": `
+		a HELLO 3 => ...
+		a CLIENT TRACKING ON OPTIN => +OK
+		a MULTI => +OK
+		a GET @1 => +QUEUED
+		a CLIENT CACHING YES => +QUEUED
+		a GET @2 => +QUEUED
+		a GET @end => +QUEUED
+		a EXEC => [_ +OK _ _]
+		a GET @3 => _
+		w MSET @1 v @3 v @2 v => +OK
+		a => >['invalidate' ['@2']]
+		w SET @end v => +OK
+		a => >['invalidate' ['@end']]`,
+	"opting out within a transaction": `
+		a HELLO 3 => ...
+		a CLIENT TRACKING ON OPTOUT => +OK
+		a MULTI => +OK
+		a GET @1 => +QUEUED
+		a CLIENT CACHING NO => +QUEUED
+		a GET @2 => +QUEUED
+		a EXEC => [_ +OK _]
+		a GET @end => _
+		w MSET @2 v @1 v => +OK
+		a => >['invalidate' ['@1']]
+		w SET @end v => +OK
+		a => >['invalidate' ['@end']]`,
 	"prefixes": `
 		a HELLO 3 => ...
 		a CLIENT TRACKING ON PREFIX @ => -ERR PREFIX option requires BCAST...
@@ -224,6 +251,12 @@ func TestTrackingAndPatterns(t *testing.T) {
 			noError(t, c.Close())
 			eventually(t, "the count falls", func() bool { return asker.do("PUBSUB NUMSUB room") == fmt.Sprintf("['room' :%d]", 1-left) })
 		}
+	})
+
+	t.Run("a read just before FLUSHDB is invalidated", func(t *testing.T) {
+		c := dial(t, node)
+		c.play("HELLO 3 => ...\nSELECT 7 => +OK\nSET price 1 => +OK\nCLIENT TRACKING ON => +OK")
+		c.playAtOnce("SET other 1 => +OK\nGET price => '1'\nFLUSHDB => >['invalidate' ...]")
 	})
 
 	t.Run("a read between two own writes stays tracked", func(t *testing.T) {

@@ -165,9 +165,13 @@ func (c *conn) broadcastIn(database shard.Database, prefixes args) (bad *wire.Re
 	return bad
 }
 
+func isCaching(cmd *handler, a args) bool {
+	return cmd.name == "client" && len(a) == 3 && is(a[1], "caching")
+}
+
 // startClient answers CLIENT CACHING without a wait for the flow, since a client sends it before each read that it caches.
 func (c *conn) startClient(a args) {
-	if len(a) == 3 && is(a[1], "caching") {
+	if isCaching(commands["client"], a) {
 		bad := c.setCaching(a[2])
 		c.replyInTurn(func(o *output) { o.okUnless(bad) })
 	} else {

@@ -167,14 +167,9 @@ func (c *Client) prefixOf(key []byte) *prefix {
 }
 
 // mayHaveMissed reports that the notice of a change after a read may have gone ahead of its reply, or may never come.
-// The key is then tracked by itself.
-func (c *Client) mayHaveMissed(id shard.ID, key []byte, position shard.Position) bool {
-	p := c.prefixOf(key)
-	if p == nil {
-		return false
-	}
-	f := c.table.feeds[id]
-	return f.lost || position < f.cursors[p].told
+// The key, which must have one of the client's prefixes, is then tracked by itself.
+func (c *Client) mayHaveMissed(f *feed, key []byte, position shard.Position) bool {
+	return f.lost || position < f.cursors[c.prefixOf(key)].told
 }
 
 func (f *feed) broadcast(effect shard.Effect, at shard.Position) {
@@ -186,9 +181,9 @@ func (f *feed) broadcast(effect shard.Effect, at shard.Position) {
 		n := notice{key: string(effect.Key), shard: f.shard, position: at}
 		for _, c := range p.clients {
 			if effect.Kind == shard.DeleteTag {
-				c.dropAll()
+				c.dropAll(f.due())
 			} else {
-				c.notify(n)
+				c.notify(n, f.due())
 			}
 		}
 	}
@@ -197,7 +192,7 @@ func (f *feed) broadcast(effect shard.Effect, at shard.Position) {
 func (f *feed) dropBroadcasts() {
 	for p := range f.cursors {
 		for _, c := range p.clients {
-			c.dropAll()
+			c.dropAll(f.due())
 		}
 	}
 }

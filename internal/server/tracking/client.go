@@ -11,14 +11,15 @@ import (
 // Client is what one connection may have cached.
 type Client struct {
 	table *Table
-	ready func()
+	ready func(due shard.Instant)
 
 	entries  map[*entry]int // Its place among the readers of each.
 	prefixes []*prefix
 
 	notices     []notice
 	noticeBytes int
-	dropsAll    bool // It takes the place of the notices.
+	dropsAll    bool          // It takes the place of the notices.
+	due         shard.Instant // The earliest of what it has yet to Take, if there is any.
 
 	// These count the client's writes that are under way and must bring it no notice.
 	quietKeys map[string]int
@@ -33,11 +34,14 @@ type notice struct {
 	at       shard.Instant
 }
 
-// Open returns a client that must be closed. ready says that Take has something. It must not block, or call the table.
-func (t *Table) Open(ready func()) *Client {
+// Open returns a client that must be closed. ready says that Take has something, and by when the client must have
+// been sent that for its cache to keep within shard.MaxAge. It must not block, or call the table.
+func (t *Table) Open(ready func(due shard.Instant)) *Client {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	c := &Client{table: t, ready: ready, entries: map[*entry]int{}, quietKeys: map[string]int{}}
+	t.roster.Lock()
+	defer t.roster.Unlock()
 	t.clients[c] = struct{}{}
 	return c
 }
@@ -49,19 +53,25 @@ func (c *Client) Close() {
 	c.forget()
 	c.dropsAll = false
 	c.leavePrefixes()
+	c.table.roster.Lock()
+	defer c.table.roster.Unlock()
 	delete(c.table.clients, c)
 }
 
-// Read notes that the client is about to be sent a stored key as it was at a position. Nothing that Take returns from
-// now on may reach the client before that reply.
-func (c *Client) Read(id shard.ID, key []byte, position shard.Position) {
+// Read notes that the client is about to be sent a stored key as it was at a position, by a read that had arrived at some time.
+// Nothing that Take returns from now on may reach the client before that reply.
+func (c *Client) Read(id shard.ID, key []byte, position shard.Position, arrival shard.Instant) {
 	t := c.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(c.prefixes) > 0 && !c.mayHaveMissed(id, key, position) {
+	if len(c.prefixes) > 0 && c.prefixOf(key) == nil {
 		return
 	}
 	f := t.feedOf(id, position)
+	f.readFrom = min(f.readFrom, arrival)
+	if len(c.prefixes) > 0 && !c.mayHaveMissed(f, key, position) {
+		return
+	}
 	e := f.entries[string(key)]
 	switch {
 	case e == nil:
@@ -69,7 +79,7 @@ func (c *Client) Read(id shard.ID, key []byte, position shard.Position) {
 		f.cover(e)
 	case position < e.changedAt:
 		t.opts.Observe(id, e.changedAt)
-		c.notify(notice{key: e.key})
+		c.notify(notice{key: e.key}, f.due())
 		return
 	case position < e.from:
 		e.from = position
@@ -124,25 +134,34 @@ func (c *Client) setNotices(left []notice) {
 	c.notices, c.noticeBytes = left, size
 }
 
-// dropAll tells the client to drop all that it has cached.
-func (c *Client) dropAll() {
-	c.forget()
-	c.dropsAll = true
-	c.ready()
+// owe comes before the client is given something to Take.
+func (c *Client) owe(due shard.Instant) {
+	if len(c.notices) == 0 && !c.dropsAll || due < c.due {
+		c.due = due
+	}
 }
 
-func (c *Client) notify(n notice) {
+// dropAll tells the client to drop all that it has cached.
+func (c *Client) dropAll(due shard.Instant) {
+	c.owe(due)
+	c.forget()
+	c.dropsAll = true
+	c.ready(c.due)
+}
+
+func (c *Client) notify(n notice, due shard.Instant) {
 	t, size := c.table, len(n.key)+noticeBytes
 	last := len(c.notices) - 1
 	switch {
 	case c.dropsAll, last >= 0 && c.notices[last].key == n.key && c.notices[last].position == n.position:
 	case c.noticeBytes+size > maxNoticeBytes || t.noticeBytes+size > t.opts.Memory/noticeShare:
-		c.dropAll()
+		c.dropAll(due)
 	default:
+		c.owe(due)
 		n.at = clock.Now()
 		c.notices, c.noticeBytes = append(c.notices, n), c.noticeBytes+size
 		t.noticeBytes += size
-		c.ready()
+		c.ready(c.due)
 	}
 }
 
@@ -207,7 +226,7 @@ func (c *Client) End(w Write, position shard.Position) {
 		case <-timer.C:
 			t.mu.Lock()
 			f.stopAwaiting(passed)
-			c.dropAll()
+			c.dropAll(f.due())
 		}
 		timer.Stop()
 	}
@@ -215,7 +234,7 @@ func (c *Client) End(w Write, position shard.Position) {
 		c.countQuiet(w, -1)
 		c.setNotices(slices.DeleteFunc(c.notices, func(n notice) bool { return position != 0 && n.position == position && n.shard == w.Shard }))
 		if len(c.notices) > 0 {
-			c.ready()
+			c.ready(c.due)
 		}
 	}
 }

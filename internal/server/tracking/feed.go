@@ -25,6 +25,7 @@ type feed struct {
 	stop  context.CancelFunc
 
 	entries  map[string]*entry
+	tagged   tagIndex
 	readers  int // Of all its entries.
 	cursors  map[*prefix]*cursor
 	interest pubsub.Interest
@@ -34,6 +35,9 @@ type feed struct {
 	provenAt  shard.Instant
 	uncovered []uncovered // Oldest first.
 	lost      bool        // It must start again from the end of the log.
+	// The feed has found the delete of all that expired before sweptTo. No read that a client may still
+	// have is from before readFrom, and none shows what had expired when it arrived.
+	sweptTo, readFrom shard.Instant
 
 	round     round              // Of the last request.
 	interrupt context.CancelFunc // Nil unless the open request may be waiting for a change.
@@ -57,7 +61,7 @@ func (t *Table) feedOf(id shard.ID, after shard.Position) *feed {
 	if t.feeds[id] == nil {
 		ctx, stop := context.WithCancel(context.Background())
 		t.feeds[id] = &feed{
-			table: t, shard: id, stop: stop, after: after, interest: pubsub.NewInterest(), usedAt: clock.Now(),
+			table: t, shard: id, stop: stop, after: after, interest: pubsub.NewInterest(), usedAt: clock.Now(), readFrom: clock.Now(), tagged: tagIndex{},
 			entries: map[string]*entry{}, cursors: map[*prefix]*cursor{}, awaited: map[chan struct{}]shard.Position{},
 		}
 		go t.feeds[id].run(ctx)
@@ -200,6 +204,7 @@ func (f *feed) take(req *wire.Request, answer *wire.Response, sent shard.Instant
 	}
 	if proves {
 		f.provenAt, f.uncovered = max(f.provenAt, provenAt), slices.Delete(f.uncovered, 0, asked)
+		f.sweptTo = max(f.sweptTo, sent.Add(-answer.Unswept))
 	}
 	f.release(f.reached())
 	return proves
@@ -221,10 +226,10 @@ func (f *feed) change(effect shard.Effect, at shard.Position) {
 		f.changeEntry(f.entries[string(effect.Key)], at)
 		return
 	}
-	for key, e := range f.entries {
-		if strings.Contains(key, string(effect.Key)) && string(shard.Tag([]byte(key))) == string(effect.Key) {
-			f.changeEntry(e, at)
-		}
+	for e := f.tagged[string(effect.Key)]; e != nil; {
+		next := e.next // It may be removed.
+		f.changeEntry(e, at)
+		e = next
 	}
 }
 
@@ -241,13 +246,19 @@ func (f *feed) changeEntry(e *entry, at shard.Position) {
 		if r := e.readers[i]; r.position < at {
 			f.table.opts.Observe(f.shard, at)
 			r.leave(e, f)
-			r.notify(notice{key: e.key, shard: f.shard, position: at})
+			r.notify(notice{key: e.key, shard: f.shard, position: at}, f.due())
 		}
 	}
 }
 
 // isStale reports that a proof will be too old by the next review.
 func isStale(provenAt, now shard.Instant) bool { return now.Sub(provenAt) > shard.MaxAge-tick }
+
+// due returns by when a client must be told of what the feed finds now. Anything older has been found before.
+func (f *feed) due() shard.Instant { return min(f.provenAt, f.unexpiredAt()).Add(shard.MaxAge - tick) }
+
+// unexpiredAt returns a time at which no value had expired that a client has and was not told of.
+func (f *feed) unexpiredAt() shard.Instant { return max(f.sweptTo, f.readFrom) }
 
 // review gives up what has taken too long, and stops a feed that nobody needs.
 func (f *feed) review(now shard.Instant) {
@@ -259,6 +270,9 @@ func (f *feed) review(now shard.Instant) {
 	if f.provenAt != 0 && isStale(f.provenAt, now) {
 		f.lose()
 	}
+	if !f.lost && isStale(f.unexpiredAt(), now) {
+		f.dropUnswept()
+	}
 	if f.readers+len(f.cursors) > 0 {
 		f.usedAt = now
 	} else if now.Sub(f.usedAt) > idleTime {
@@ -268,11 +282,20 @@ func (f *feed) review(now shard.Instant) {
 	}
 }
 
+// dropUnswept invalidates all keys of the shard, since any may have expired with no delete in the log yet. The feed goes on.
+func (f *feed) dropUnswept() {
+	for _, e := range f.entries {
+		f.table.removeEntry(e)
+	}
+	f.dropBroadcasts()
+	f.readFrom = clock.Now()
+}
+
 // lose has every client of the shard drop all, since it may miss a change.
 func (f *feed) lose() {
 	for _, e := range f.entries {
 		for len(e.readers) > 0 {
-			e.readers[0].dropAll()
+			e.readers[0].dropAll(f.due())
 		}
 		f.table.removeEntry(e)
 	}
@@ -285,6 +308,7 @@ func (f *feed) lose() {
 // restart follows lose. Clients with prefixes drop all again, since they may have read on other connections meanwhile.
 func (f *feed) restart(end shard.Position, provenAt shard.Instant) {
 	f.after, f.provenAt, f.lost = end, provenAt, false
+	f.readFrom = clock.Now().Add(-coverTime - tick) // Any older read has not been covered in time.
 	if len(f.cursors) > 0 {
 		f.table.opts.Observe(f.shard, end)
 	}

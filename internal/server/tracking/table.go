@@ -7,6 +7,8 @@
 //
 // Whatever cannot be vouched for is invalidated: a key that no answer has covered in time, one that there is no room
 // for, and all the keys of a client once a shard that it uses has had a gap, or no proof for shard.MaxAge.
+// While the deletes of a shard's expired keys are as late, all its keys are invalidated again and again. Each notice
+// comes with the time by which the client must have it, and the connection is closed if it cannot keep to that.
 // A client in broadcast mode has prefixes instead of keys (broadcast.go). See journal/client-caches.md.
 package tracking
 
@@ -27,6 +29,8 @@ const (
 	coverTime = 400 * time.Millisecond
 	// MaxReadAge leaves time for that, so that no cached value gets older than shard.MaxAge.
 	MaxReadAge = shard.MaxAge - coverTime - tick
+	// LeastNotice is how long a connection has to send a notice, even if that is due sooner.
+	LeastNotice = 500 * time.Millisecond
 	// idleTime is how long a feed outlives its last reader.
 	idleTime = 10 * time.Second
 
@@ -50,9 +54,12 @@ type Options struct {
 type Table struct {
 	opts Options
 
-	mu          sync.Mutex // Also guards its clients, feeds and entries.
+	// clients is changed under both roster and mu, so that either is enough to read it.
+	roster  sync.Mutex
+	clients map[*Client]struct{}
+
+	mu          sync.Mutex // Also guards the state of its clients, feeds and entries.
 	feeds       map[shard.ID]*feed
-	clients     map[*Client]struct{}
 	prefixes    map[string]*prefix
 	entries     int
 	bytes       int // Of the entries, their readers, and the prefixes.
@@ -90,6 +97,8 @@ type entry struct {
 	readers []reader
 	// The feed looks for every change after from. It has seen one at changedAt, unless that is zero.
 	from, changedAt shard.Position
+	// These link the feed's entries that have the same tag.
+	previous, next *entry
 }
 
 // reader is a client whose oldest value of a key reflects a position.
@@ -101,6 +110,7 @@ type reader struct {
 func (t *Table) addEntry(f *feed, key string, from shard.Position) *entry {
 	e := &entry{key: key, feed: f, from: from}
 	f.entries[key] = e
+	f.tagged.add(e)
 	f.want(key, +1)
 	t.entries++
 	t.bytes += len(key) + entryBytes
@@ -115,13 +125,14 @@ func (t *Table) removeEntry(e *entry) {
 	}
 	e.feed = nil
 	delete(f.entries, e.key)
+	f.tagged.remove(e)
 	f.want(e.key, -1)
 	t.entries--
 	t.bytes -= len(e.key) + entryBytes
 	for len(e.readers) > 0 {
 		c := e.readers[0].Client
 		c.leave(e, f)
-		c.notify(notice{key: e.key})
+		c.notify(notice{key: e.key}, f.due())
 	}
 }
 
@@ -146,22 +157,39 @@ func (t *Table) evict() {
 }
 
 func (t *Table) keepTicking() {
-	if !t.ticking && !t.closed && len(t.feeds) > 0 {
-		t.ticking = true
-		time.AfterFunc(tick, t.review)
+	if t.ticking || t.closed || len(t.feeds) == 0 {
+		return
 	}
+	t.ticking = true
+	due := clock.Now().Add(shard.MaxAge)
+	for _, f := range t.feeds {
+		if f.provenAt != 0 {
+			due = min(due, f.due())
+		}
+	}
+	time.AfterFunc(tick, func() { t.review(due) })
 }
 
-func (t *Table) review() {
+// review takes the time by which some client may have to be told something. If the table stays locked for that long, it can
+// vouch for nothing. Every client is then told to Take, which waits for the lock too, so its connection finds that it is late.
+func (t *Table) review(due shard.Instant) {
+	stuck := time.AfterFunc(max(due.Sub(clock.Now())-LeastNotice, tick), func() {
+		t.roster.Lock()
+		defer t.roster.Unlock()
+		for c := range t.clients {
+			c.ready(due)
+		}
+	})
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	stuck.Stop()
 	now := clock.Now()
 	for _, f := range t.feeds {
 		f.review(now)
 	}
 	for c := range t.clients {
-		if len(c.notices) > 0 { // Some may have been held back.
-			c.ready()
+		if len(c.notices) > 0 || c.dropsAll { // Some may have been held back.
+			c.ready(c.due)
 		}
 	}
 	t.ticking = false

@@ -32,6 +32,7 @@ type fakeShard struct {
 	cutOff   bool                 // Nothing answers.
 	trip     func() time.Duration // Each way.
 	page     int                  // The most entries that one answer looks at.
+	dueSince time.Time            // Unless it is zero, a key has expired then, and has no delete yet.
 	observed shard.Position
 	requests int
 }
@@ -85,7 +86,11 @@ func (s *fakeShard) ask(ctx context.Context, req *wire.Request) *wire.Response {
 	}
 	in, through := req.Interest, s.end()
 	out := &wire.Response{Position: req.After}
-	s.locked(func() { out.Code = s.take(req) })
+	s.locked(func() {
+		if out.Code = s.take(req); !s.dueSince.IsZero() {
+			out.Unswept = time.Since(s.dueSince)
+		}
+	})
 	for began := time.Now(); out.Code == wire.OK && ctx.Err() == nil; time.Sleep(time.Millisecond) {
 		s.locked(func() { s.turnPage(in, out) })
 		prompt := in.Listener == 0 || in.Until == 0 && in.Base != in.Version || in.Until != 0 && out.Position >= in.Until
@@ -155,10 +160,12 @@ type cache struct {
 	keys map[string]shard.Position
 }
 
-func openCache(table *Table) cache { return cache{table.Open(func() {}), map[string]shard.Position{}} }
+func openCache(table *Table) cache {
+	return cache{table.Open(func(shard.Instant) {}), map[string]shard.Position{}}
+}
 
 func (c cache) read(key string, at shard.Position) {
-	c.Read(0, []byte(key), at)
+	c.Read(0, []byte(key), at, clock.Now())
 	c.keys[key] = at
 }
 
@@ -264,6 +271,49 @@ func TestAllIsDroppedWithoutAProofAndAfterAGap(t *testing.T) {
 		time.Sleep(time.Second)
 		s.locked(func() { s.cutOff, s.trimmed = false, shard.Position(len(s.log)) })
 		c.expectAfter(t, tick, "[all]")
+	})
+}
+
+func TestNothingStaysCachedWhileTheDeletesOfExpiredKeysAreLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, s := newTable(t, 1<<20)
+		keys, prefixes := openCache(table), openCache(table)
+		if prefixes.Broadcast(t.Context(), []byte("p")) != nil {
+			t.Fatal("the prefix was refused")
+		}
+		keys.read("a", s.end())
+		time.Sleep(time.Minute)
+		s.locked(func() { s.dueSince = time.Now() })
+		keys.expectAfter(t, 3*time.Second, "[]") // That outlasts a failover.
+		prefixes.expectAfter(t, 0, "[]")
+		keys.expectAfter(t, 2*time.Second, "[a]")
+		prefixes.expectAfter(t, 0, "[all]")
+
+		keys.read("b", s.end())
+		s.write("p1")
+		prefixes.expectAfter(t, tick, "[p1]") // Other changes still come at once.
+		keys.expectAfter(t, shard.MaxAge-tick, "[b]")
+		keys.Read(0, []byte("waited"), s.end(), clock.Now().Add(-MaxReadAge)) // Its reply was behind a slow write.
+		keys.expectAfter(t, time.Second, "[waited]")
+
+		s.locked(func() { s.dueSince = time.Time{} })
+		time.Sleep(shard.MaxAge)
+		keys.read("c", s.end())
+		keys.expectAfter(t, time.Minute, "[]")
+	})
+}
+
+func TestANoticeIsDueBeforeItsChangeIsTooOld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, s := newTable(t, 1<<20)
+		dues := make(chan shard.Instant, 100)
+		table.Open(func(due shard.Instant) { dues <- due }).Read(0, []byte("a"), s.end(), clock.Now())
+		time.Sleep(time.Minute)
+		changedAt := clock.Now()
+		s.write("a")
+		if left := (<-dues).Sub(changedAt); left > shard.MaxAge || left < 3*time.Second {
+			t.Errorf("the notice is due %v after the change", left)
+		}
 	})
 }
 
