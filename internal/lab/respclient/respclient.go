@@ -23,6 +23,7 @@ const (
 	Integer Kind = ':'
 	String  Kind = '$'
 	Array   Kind = '*'
+	Push    Kind = '>' // Only after AcceptRESP3. It is read as an Array is.
 )
 
 // Bounds on a reply, above anything that the tools ask for.
@@ -54,12 +55,16 @@ type Reply struct {
 
 // Reader reads replies, and allocates nothing for them.
 type Reader struct {
-	in   *bufio.Reader
-	text []byte
+	in    *bufio.Reader
+	text  []byte
+	resp3 bool
 }
 
 // NewReader returns a Reader with a buffer of its own.
 func NewReader(r io.Reader) *Reader { return &Reader{in: bufio.NewReaderSize(r, bufferBytes)} }
+
+// AcceptRESP3 lets Next read pushes and nulls too, and a map as an array of its keys and values.
+func (r *Reader) AcceptRESP3() { r.resp3 = true }
 
 // Next reads one value, whose Text is valid until the next call. An array's
 // elements are the values that follow.
@@ -72,7 +77,13 @@ func (r *Reader) Next() (Reply, error) {
 	if kind == Status || kind == Error {
 		return Reply{Kind: kind, Text: text}, nil
 	}
+	if r.resp3 && kind == '_' {
+		return Reply{}, nil
+	}
 	number, err := strconv.ParseInt(string(text), 10, 64)
+	if r.resp3 && kind == '%' {
+		kind, number = Array, 2*number
+	}
 	switch {
 	case err != nil:
 	case kind == Integer:
@@ -80,7 +91,7 @@ func (r *Reader) Next() (Reply, error) {
 	case number == -1 && (kind == String || kind == Array):
 		return Reply{}, nil
 	case number < 0:
-	case kind == Array && number <= maxElements:
+	case (kind == Array || r.resp3 && kind == Push) && number <= maxElements:
 		return Reply{Kind: kind, Number: number}, nil
 	case kind == String && number <= maxLength:
 		whole := int(number) + len("\r\n")

@@ -91,6 +91,12 @@
 //   - client-caches: A client of each node and gateway caches keys, while a region's followers are cut off, and during
 //     one of the single faults. No cached value is outdated for over 5 s, every cache catches up, and no read goes
 //     back.
+//   - busy-caches: RESP3 clients of each node and gateway cache a key just before FLUSHDB in a pipeline, before a
+//     command that blocks, and in or after a MULTI with CLIENT CACHING. Then a cached key expires while only two nodes
+//     run. Each client is told or disconnected within 5 s.
+//   - pipelined-reads: A writer raises an item and then its pointer. Pipelines at each node and gateway read the
+//     pointer by GET, MGET, a script or KEYS, and then the item, while nodes stall and during one of the single faults.
+//     The item is never behind. A token that is asked for just before a SELECT covers the write before it.
 //   - stock-clients: A gateway is frozen for a client's short timeout, killed within a WATCH, and stopped within a
 //     pipeline. A follower's writes are held for such a timeout, and one is drained between two writes of a key. With
 //     --secure, two gateways listen on every address for a moment, and a pool uses both. No write that timed out undoes

@@ -4,12 +4,69 @@ import (
 	"errors"
 	"time"
 
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/verify/workload"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 var ofLibraries = []Scenario{
 	{"numbered-database", "transactions on any keys, and fields that expire, in a numbered database during the single faults", withGateways, (*nemesis).useDatabase},
 	{"client-caches", "clients of every node and gateway cache keys during the single faults, and while a region is cut off", withGateways, (*nemesis).useCaches},
+	{"busy-caches", "clients cache keys in pipelines, in transactions and before they block, and a key expires while no write commits", oneGateway, (*nemesis).tryCaches},
+	{"pipelined-reads", "pipelines read by scripts, KEYS and GET across two shards, while members stall and during the single faults", withGateways, (*nemesis).usePipelines},
+}
+
+var oneGateway = devcluster.Options{Nodes: 5, Shards: 4, Regions: 1, Fanout: 2, Controls: 1, SyncSets: 1, GatewaysPerRegion: 1}
+
+// usePipelines stalls each node for longer than connections wait for each other's proofs.
+func (n *nemesis) usePipelines() {
+	const stalls = 40
+	stop := n.recorder.UsePipelines(n.ctx, n.Uint64())
+	n.hold(2*time.Second, 3*time.Second)
+	end := n.begin("stall %d nodes in turn, for up to 70 ms each", stalls)
+	for range stalls {
+		node := n.cluster.Nodes[n.IntN(len(n.cluster.Nodes))]
+		node.Pause()
+		n.hold(10*time.Millisecond, 70*time.Millisecond)
+		node.Resume()
+		n.hold(10*time.Millisecond, 20*time.Millisecond)
+	}
+	end()
+	single[n.IntN(len(single))].play(n)
+	run := stop()
+	n.log.Info("the pipelines", "answered", run.Pipelines)
+	if run.Pipelines == 0 {
+		run.Order = errors.New("no pipeline was answered")
+	}
+	n.expect("a pipeline's reads take effect in order", run.Order)
+	n.expect("a token covers the write before it in its pipeline", run.Token)
+}
+
+// tryCaches ends with only two members, which serve reads and confirm no write.
+func (n *nemesis) tryCaches() {
+	n.judgeTrials(n.recorder.TryCaches(n.ctx))
+	n.sleep(shard.MaxAge) // So that the outage is the smaller part of the run.
+	down := processes(n.others(n.members[:2]...))
+	defer n.begin("kill all nodes but %s and %s", n.name(n.members[0]), n.name(n.members[1]))()
+	defer n.unclaim("only two nodes run")()
+	run := n.recorder.CacheExpiringKey(n.ctx, 5*time.Second, func() { killTogether(down...) })
+	n.restart(down...)
+	n.awaitHealth()
+	n.judgeTrials(run)
+}
+
+// judgeTrials takes it for a matter of time if all were refused, since a stall can end a key's life before it is read.
+func (n *nemesis) judgeTrials(run workload.CacheRun) {
+	if run.Hits == 0 {
+		run.Late = errors.New("nothing was cached")
+	}
+	n.judgeCaches(run)
+}
+
+func (n *nemesis) judgeCaches(run workload.CacheRun) {
+	n.log.Info("the caches", "hits", run.Hits, "stalest", run.Stalest)
+	n.expect("every change reaches a client's cache, and no read goes back", run.Wrong)
+	n.expectInTime("no client's cache is outdated for over 5 s", run.Late)
 }
 
 // useDatabase chooses a database of the shard that the fault aims at.
@@ -30,12 +87,10 @@ func (n *nemesis) useCaches() {
 		n.hold(500*time.Millisecond, time.Second)
 		fault(n)
 		run := stop()
-		n.log.Info("the caches", "hits", run.Hits, "stalest", run.Stalest)
 		if run.Hits == 0 {
 			run.Wrong = errors.Join(run.Wrong, errors.New("nothing was cached"))
 		}
-		n.expect("every change reaches a client's cache, and no read goes back", run.Wrong)
-		n.expectInTime("no client's cache is outdated for over 5 s", run.Late)
+		n.judgeCaches(run)
 		if !n.rest() {
 			return
 		}

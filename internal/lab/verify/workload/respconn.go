@@ -154,7 +154,7 @@ func (c *respConn) read(depth int) (reply, error) {
 	switch {
 	case next.Kind == respclient.Integer:
 		r.text = nil
-	case next.Kind != respclient.Array:
+	case next.Kind != respclient.Array && next.Kind != respclient.Push:
 	case depth > maxReplyDepth:
 		return reply{}, malformed("arrays are nested more than %d deep", maxReplyDepth)
 	default:
