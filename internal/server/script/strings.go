@@ -43,8 +43,8 @@ func span(text string, first, last int) string {
 }
 
 func toBytes(f frame) int {
-	first := f.integerOr(2, 1)
-	part := span(f.text(1), first, f.integerOr(3, first))
+	text, first := f.text(1), f.integerOr(2, 1)
+	part := span(text, first, f.integerOr(3, first))
 	f.expectResults(len(part), "stack overflow (string slice too long)")
 	for i := range len(part) {
 		f.resultCount(int(part[i]))
