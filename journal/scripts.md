@@ -1,9 +1,11 @@
-# Scripts run in the primary's step, on a charged gopher-lua
+# Scripts run in the primary's step, and all their work is counted
 
 **The problem.** Every common lock and rate limiter is a Lua script. Without scripts, redis-py's `Lock` could be taken and not released, and django-redis fell back to `GET` and `SET`, and lost most of its increments.
 A script is a user's program on the primary, so it must not stall the node, exhaust its memory, or see half of another write.
 
-## The interpreter
+## The first interpreter
+
+[An evaluator of our own](an-evaluator-for-lua.md) has since replaced the one of this section. Its libraries and its way of charging stay.
 
 | Option | Why not |
 |---|---|

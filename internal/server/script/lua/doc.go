@@ -9,5 +9,5 @@
 //
 // The tree has no registers and no jumps, so no size of a program can overflow one. Where Lua's manual leaves a
 // result open and scripts can still come to rely on it, this package follows Lua's own code: in the order of
-// evaluation, in the length of a table with holes, and in the words of errors. See journal/scripts.md.
+// evaluation, in the length of a table with holes, and in the words of errors. See journal/an-evaluator-for-lua.md.
 package lua
