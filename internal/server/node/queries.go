@@ -25,6 +25,7 @@ func (n *node) newInterpreter() *script.Interpreter {
 type querier struct {
 	runner  command.Runner
 	view    state.View
+	scripts *script.Interpreter
 	replies [][]byte
 	// expiring has the listed keys that the read must check (R5): those that seem due, and the next one.
 	expiring []shard.Row
@@ -55,7 +56,8 @@ func (r *reads) query(ctx context.Context, req *wire.Request, out *wire.Response
 	q := queriers.Get().(*querier)
 	defer queriers.Put(q)
 	q.runner.Clock, q.runner.OnBug = &r.node.engine.time, r.onBug
-	q.runner.Scripting = command.Scripting{Interpreter: r.node.scripts, Guard: q, Shards: len(r.copyViews)}
+	q.scripts = r.node.scripts
+	q.runner.Scripting = command.Scripting{Interpreter: q.scripts, Guard: q, Shards: len(r.copyViews)}
 	budget := sparingBudget
 	if !arena.Sparing {
 		budget = command.ReadBudget()
@@ -135,7 +137,7 @@ func (q *querier) Walk(key []byte, w shard.Walk, visit func(name, value []byte) 
 
 // Reach implements command.Guard.
 func (q *querier) Reach(key []byte) {
-	if !q.view.Reach(key) {
+	if !q.view.Reach(key, q.scripts.ScriptBytes()) {
 		q.runner.Stop()
 	}
 }

@@ -138,6 +138,27 @@ func TestAScriptThatOutgrowsItsFirstTryMeetsNoBug(t *testing.T) {
 	}
 }
 
+func TestAReadingScriptReachesNoMoreThanItsMemory(t *testing.T) {
+	const keys, valueBytes, scriptBytes = 30, 100 << 10, 1 << 20
+	n := nodeWithSet(t, []byte("set"))
+	n.scripts = script.New(scriptBytes, scriptBytes)
+	applied, _ := n.state.Applied(0)
+	var puts []shard.Effect
+	for i := range keys {
+		puts = append(puts, shard.Effect{Kind: shard.Put, Key: fmt.Append(nil, i+1), Value: make([]byte, valueBytes)})
+	}
+	if err := n.state.Apply(0, []shard.Entry{shard.Draft{Effects: puts}.After(applied)}); err != nil {
+		t.Fatal(err)
+	}
+	for reached, refused := range map[int]bool{scriptBytes / valueBytes: false, keys: true} {
+		req := queryOf(fmt.Sprintf("eval_ro for--[[]]i=1,(%d)do--[[]]redis.call('ttl',i)redis.call('ttl',1)end 1 set", reached))
+		var out wire.Response
+		if _, _, err := n.reads.query(t.Context(), req, &out, new(state.Arena)); (err != nil) != refused || refused && out.Code != wire.TooLarge {
+			t.Errorf("a script that reaches %d keys got %v", reached, err)
+		}
+	}
+}
+
 func queryOf(line string) *wire.Request {
 	call, _ := command.Parse(bytes.Fields([]byte(line)))
 	sent := wire.Sent{Reading: clock.Now().Add(-time.Minute), Latest: clock.Now()}

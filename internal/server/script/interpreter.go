@@ -24,6 +24,9 @@ func New(scriptBytes, cacheBytes int) *Interpreter {
 	return &Interpreter{scriptBytes: scriptBytes, programs: newCache[*program](cacheBytes)}
 }
 
+// ScriptBytes returns what one script may allocate.
+func (in *Interpreter) ScriptBytes() int { return in.scriptBytes }
+
 // Run implements command.Interpreter.
 func (in *Interpreter) Run(request *command.Script) {
 	defer func() {

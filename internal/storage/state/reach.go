@@ -12,6 +12,7 @@ import (
 // reach is what a View knows of such keys.
 type reach struct {
 	places   map[string]int // Of all keys among the heads, once there is such a key.
+	bytes    int            // Of their values, which the view holds until the read ends.
 	missed   bool           // Some row may not be that of the position.
 	unlisted shard.Database // One whose keys it has been asked for, and has yet to walk.
 }
@@ -57,7 +58,8 @@ func (s *Store) Read(id shard.ID, keys [][]byte, rows []shard.Row, arena *Arena,
 }
 
 // Reach makes a key one of the view's, and reports whether the read can go on. The key must not change.
-func (v *View) Reach(key []byte) bool {
+// It cannot once the values of all such keys have passed mostBytes.
+func (v *View) Reach(key []byte, mostBytes int) bool {
 	defer endOnPanic()
 	if v.reach.places == nil {
 		v.reach.places = make(map[string]int)
@@ -66,7 +68,7 @@ func (v *View) Reach(key []byte) bool {
 		}
 	}
 	if _, known := v.reach.places[string(key)]; known || v.err != nil {
-		return v.err == nil
+		return v.err == nil && v.reach.bytes <= mostBytes
 	}
 	place := len(v.heads)
 	if place >= maxReachedKeys {
@@ -79,6 +81,7 @@ func (v *View) Reach(key []byte) bool {
 	}
 	v.reach.places[string(key)] = place
 	row := &v.heads[place]
+	v.reach.bytes += len(row.Value)
 	unchanged := position == v.position || row.Exists() && row.Version <= v.position && position.Generation() == v.position.Generation()
 	if unpinned := row.Type.IsLarge() && v.pin != nil; unpinned || !unchanged {
 		v.reach.missed = true
@@ -86,5 +89,5 @@ func (v *View) Reach(key []byte) bool {
 			*row = shard.Row{Key: key}
 		}
 	}
-	return true
+	return v.reach.bytes <= mostBytes
 }
