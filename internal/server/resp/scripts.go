@@ -56,7 +56,7 @@ func (f scriptForm) plan(c *conn, a args) (step, *wire.Refusal) {
 		a = append(args{a[0], source}, a[2:]...)
 	}
 	row := evalRow
-	if f.readOnly || script.OnlyReads(a[1]) {
+	if f.readOnly || c.server.opts.OnlyReads || script.OnlyReads(a[1]) {
 		row = evalReadOnlyRow
 	}
 	call, bad := row.Split(a[1:])
@@ -147,8 +147,8 @@ func planScriptCommand(c *conn, a args) (step, *wire.Refusal) {
 		return failing(errNoScript), nil
 	case sub == "flush" && (len(a) > 3 || len(a) == 3 && !a[2:].name("sync", "async")):
 		return step{}, invalid("SCRIPT FLUSH only support SYNC|ASYNC option")
-	case sub == "flush" && c.login.access < auth.ReadWrite:
-		return step{}, errAccess(c.login.access, "script flush")
+	case sub == "flush" && (c.login.access < auth.ReadWrite || c.server.opts.OnlyReads):
+		return step{}, errAccess(auth.ReadOnly, "script flush")
 	case sub == "flush" && c.login.access == auth.Admin:
 		c.server.scripts.FlushAll()
 		return step{reply: replyOK}, nil
