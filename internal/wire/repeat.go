@@ -8,7 +8,7 @@ import (
 )
 
 // The shards of a cohort claim, answer and announce in the same words, and a failover sends each of those
-// between a member and its whole group. So from shard.Level5 on, a frame has those words once. Each further
+// between a member and its whole group. So a frame has those words once. Each further
 // shard adds a repeat: the kind with repeatBit set, the shard, and only the few numbers that are its own.
 // A repeat stands where its message would have, and is decoded into that message.
 

@@ -67,11 +67,7 @@ func (p *Peer) Send(lane wire.Lane, id shard.ID, m wire.Message) {
 	if wire.NeedsOwnFrame(wire.EntriesIn(m)) {
 		p.flush(lane)
 	}
-	if local := p.table.local; local.Level >= shard.Level5 {
-		p.frames[lane].AddOrRepeat(local.Self.Boot, id, m)
-	} else {
-		p.frames[lane].Add(local.Self.Boot, id, m)
-	}
+	p.frames[lane].AddOrRepeat(p.table.local.Self.Boot, id, m)
 	if p.frames[lane].Len() >= fullFrameBytes(lane) {
 		p.flush(lane)
 	}

@@ -122,10 +122,7 @@ func (t *Term) repeated(w *shard.Write, first shard.PackedOutcome) (answer shard
 
 // log gives a write its entry (W1), unless it has changed nothing and no other attempt at it can be on its way.
 func (t *Term) log(w *shard.Write, e *evaluation) waiter {
-	draft := shard.Draft{Request: w.ID, Outcome: e.outcome.Pack(), Effects: e.effects}
-	if t.host.Level >= shard.Level5 {
-		draft.Answered = w.Answered
-	}
+	draft := shard.Draft{Request: w.ID, Outcome: e.outcome.Pack(), Effects: e.effects, Answered: w.Answered}
 	switch {
 	case w.Repeat: // Without an entry, the earlier attempt could still apply after this answer.
 	case e.outcome.Failure != shard.NoFailure:

@@ -106,9 +106,6 @@ func (c *conn) setTracking(words args) *wire.Refusal {
 		return nil
 	case !is(words[0], "on"):
 		return command.ErrSyntax
-	case c.server.level() < shard.Level5:
-		c.server.refused.count("client|tracking")
-		return command.ErrLevel("client tracking", shard.Level5)
 	}
 	old, wasOn := trackingOptions{mode: o.mode}, c.tracker != nil
 	if wasOn {
