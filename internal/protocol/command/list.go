@@ -234,12 +234,19 @@ func (l *list) placeOf(index int) (place listPlace, found bool) {
 func (l *list) pick(from, count int) {
 	r := l.runner
 	take := func(_ listPlace, value []byte) bool { return r.pick(item{name: value}) }
-	if beyond := l.size - from - count; l.hasGaps() && beyond < from {
-		l.each(backward, beyond, count, take)
+	d, skip := l.wayTo(from, count)
+	l.each(d, skip, count, take)
+	if d == backward {
 		r.picked.reverse()
-	} else {
-		l.each(forward, from, count, take)
 	}
+}
+
+// wayTo returns the cheaper direction to count values from an index on, and how many others it must skip.
+func (l *list) wayTo(from, count int) (_ direction, skip int) {
+	if beyond := l.size - from - count; l.hasGaps() && beyond < from {
+		return backward, beyond
+	}
+	return forward, from
 }
 
 // changeElement logs a copy of the value, since a Source's bytes do not outlast the command.
@@ -394,6 +401,7 @@ func (l *list) pop(d direction, count int) {
 }
 
 // keep removes all but count values from an index on. If few are left of many, it writes those anew.
+// They keep their places, which are the cursors of scans.
 func (l *list) keep(from, count int) {
 	const droppedOneByOne = 1000
 	r := l.runner
@@ -403,11 +411,20 @@ func (l *list) keep(from, count int) {
 		l.trim(forward, from)
 		l.trim(backward, l.size-count)
 	} else {
-		l.pick(from, count)
+		var places []listPlace
+		d, skip := l.wayTo(from, count)
+		l.each(d, skip, count, func(place listPlace, value []byte) bool {
+			places = append(places, place)
+			return r.pick(item{name: value})
+		})
+		if d == backward {
+			slices.Reverse(places)
+			r.picked.reverse()
+		}
 		r.store.Apply(Clear(l.key))
-		l.size, l.first, l.last = 0, 0, -1
-		for it := range r.picked.all {
-			l.push(backward, it.name)
+		l.size = 0
+		for i := 0; i < len(places) && !r.Stopped(); i++ {
+			l.put(places[i], r.picked.at(i).name)
 		}
 	}
 }

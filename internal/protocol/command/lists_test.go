@@ -226,6 +226,24 @@ func TestAListBeyondAWritesBudgetCanBeTrimmedToAFew(t *testing.T) {
 	}
 }
 
+func TestATrimLeavesValuesAtTheirPlaces(t *testing.T) {
+	for _, push := range []string{"lpush", "rpush"} {
+		for _, value := range []string{" v", " " + strings.Repeat("v", 30)} {
+			for _, gap := range []int{0, 1510} {
+				s := newLoggedShard(t)
+				s.do("%s l%s", push, strings.Repeat(value, 3000))
+				s.do("lset l %d gap", gap)
+				s.do("lrem l 1 gap")
+				want := s.do("cs.lscan l 0 count 3000")[1:][2*1500 : 2*1600]
+				s.do("ltrim l 1500 1599")
+				if got := s.do("cs.lscan l 0 count 3000")[1:]; !slices.Equal(got, want) || s.do("llen l")[0] != "100" {
+					t.Errorf("after %s with a gap at %d, the list starts with %q, and not %q", push, gap, got[:4], want[:4])
+				}
+			}
+		}
+	}
+}
+
 func TestMovingAListsOnlyValueWithinItKeepsItsLifetime(t *testing.T) {
 	s := newLoggedShard(t)
 	s.do("rpush l a")
