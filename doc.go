@@ -14,7 +14,8 @@
 // instead.
 //
 // A token has a checksum and no signature. A false position fails the session's next read of that shard with
-// [ErrBehind], along with any that are in flight beside it. Later reads reflect all that had committed by then.
+// [ErrBehind], or with [ErrUnavailable] if that times out first, along with any that are in flight beside it. Later
+// reads reflect all that had committed by then.
 //
 // # How the client gets around faults
 //

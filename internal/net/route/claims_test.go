@@ -3,6 +3,7 @@ package route
 import (
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -62,5 +63,23 @@ func TestACopyOfASessionHasADisownedPositionOrItsBarrier(t *testing.T) {
 				break
 			}
 		}
+	}
+}
+
+func TestAForgedTokenIsDroppedByAReadThatGivesUpBeforeItsRefusal(t *testing.T) {
+	const forged = 1 << 40
+	f := newFakeCluster(t)
+	for _, n := range f.nodes {
+		n.behave(func(req *wire.Request, _ *wire.Response) bool { return !req.IsRead() || req.After != forged })
+	}
+	r, id := f.dial(t, Options{}), get("k").Shard
+	other, session := NewSession("fake", fakeShards), NewSession("fake", fakeShards)
+	other.Observe(id, forged)
+	if err := session.Resume(other.Token()); err != nil {
+		t.Fatal(err)
+	}
+	wantCode(t, r.Do(t.Context(), get("k"), Plan{Session: session, Timeout: 20 * time.Millisecond}), wire.Unavailable)
+	if session.After(id) != 0 || session.barrier.Load() == 0 {
+		t.Fatalf("the session still asks for position %d, or has no barrier in its place", session.After(id))
 	}
 }

@@ -257,6 +257,12 @@ func (r *Router) end(c *call) *Result {
 	return &e.result
 }
 
+// mayMeanFalsePosition reports that a read was refused for its position, or that its caller gave up.
+// A node holds a read that is ahead of it for a while, so a short timeout meets no refusal.
+func mayMeanFalsePosition(failure *Error) bool {
+	return failure.Code == wire.Behind || failure.Cause != nil
+}
+
 // unlock releases mu, and then delivers the calls that ended under it.
 func (r *Router) unlock() {
 	ended := r.ended
@@ -268,7 +274,7 @@ func (r *Router) unlock() {
 		c, result := (*ended)[i].call, &(*ended)[i].result
 		if c.plan.Session != nil && result.Err == nil {
 			c.plan.Session.Observe(c.shard, result.Response.Position)
-		} else if c.plan.Session != nil && result.Err.Code == wire.Behind && c.plan.Node == "" {
+		} else if c.plan.Session != nil && c.plan.Node == "" && mayMeanFalsePosition(result.Err) {
 			c.plan.Session.Disown(c.shard, c.after)
 		}
 		if c.request != (shard.RequestID{}) {
