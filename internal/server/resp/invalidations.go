@@ -18,6 +18,7 @@ const invalidationChannel = "__redis__:invalidate"
 
 // inbox has the trackers whose invalidations go to one connection.
 type inbox struct {
+	card      *card                      // The connection's.
 	reader    atomic.Pointer[subscriber] // Nil while the connection has none.
 	deadlines deadlines
 
@@ -42,7 +43,7 @@ type source struct {
 // inbox returns the connection's, which any goroutine may make.
 func (k *card) inbox() *inbox {
 	if k.lazyInbox.Load() == nil {
-		k.lazyInbox.CompareAndSwap(nil, new(inbox))
+		k.lazyInbox.CompareAndSwap(nil, &inbox{card: k})
 	}
 	return k.lazyInbox.Load()
 }
@@ -94,7 +95,7 @@ func (c *conn) inboxFor(id int64) (*inbox, *wire.Refusal) {
 	if id == 0 || id == c.id {
 		return c.card.inbox(), nil
 	}
-	found := c.clientsShown([]clientFilter{func(l listed) bool { return l.conn.id == id }})
+	found := c.clientsShown([]clientFilter{func(l listed) bool { return l.conn.id == id && l.token == c.login.token }})
 	if len(found) == 0 {
 		return nil, errNoTarget
 	}
@@ -157,7 +158,7 @@ func (c *conn) sendInvalidations() {
 // endReply follows each reply, so that no invalidation waits for the end of a long pipeline.
 func (c *conn) endReply() {
 	c.midReply = false
-	if s := c.subscriber; s != nil && s.inBatch && s.inbox.deadlines.anyWaiting() {
+	if s := c.subscriber; s != nil && s.inBatch && !c.done && s.inbox.deadlines.anyWaiting() {
 		c.sendInvalidations()
 	}
 }

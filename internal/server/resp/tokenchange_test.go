@@ -112,6 +112,31 @@ func TestInvalidationsThatAreRedirectedDoNotReachANarrowerToken(t *testing.T) {
 	})
 }
 
+func TestAWiderTokenRedirectsNothingToANarrowerOne(t *testing.T) {
+	tokenTest(t, func(connectAs func(string) *client) {
+		target, tracker := connectAs("mine"), connectAs("mine")
+		target.play("SUBSCRIBE __redis__:invalidate => ...")
+		redirect := "CLIENT TRACKING ON REDIRECT " + strings.TrimPrefix(target.do("CLIENT ID"), ":")
+		connectAs("admin").play(redirect + " => -ERR The client ID you want redirect to does not exist")
+		tracker.play(redirect + " => +OK\nAUTH mine => +OK")
+		target.play("AUTH m => +OK")
+		tracker.play("AUTH m => +OK\nAUTH plain => -NOPERM this token may read keys that the target...")
+		tracker.expectClosed()
+	})
+}
+
+func TestACommandThatIsTooLargeUsesUpClientCaching(t *testing.T) {
+	tokenTest(t, func(connectAs func(string) *client) {
+		c := connectAs("plain")
+		c.play("CLIENT TRACKING ON OPTOUT => +OK\nCLIENT CACHING NO => +OK")
+		c.send(encode("SET", "page", strings.Repeat("v", 2*shard.MaxValueBytes)))
+		c.gets("-TOOLARGE ...")
+		c.play("GET k => _")
+		connectAs("plain").play("SET k new => +OK")
+		c.gets(">['invalidate' ['k']]")
+	})
+}
+
 func TestAResetEndsAllThatAWiderTokenBegan(t *testing.T) {
 	tokenTest(t, func(connectAs func(string) *client) {
 		c := connectAs("admin")

@@ -34,7 +34,7 @@ type tracker struct {
 	tracks bool // The reads of the present command are tracked.
 }
 
-// beginCommand comes before each command is dispatched.
+// beginCommand comes before each command is dispatched or refused. cmd is nil if it is unknown, or could not be parsed.
 func (t *tracker) beginCommand(cmd *handler, queuing bool) {
 	if cmd == nil {
 		t.opted = t.opted && queuing
