@@ -13,7 +13,7 @@ import (
 )
 
 // PublishOp sends a message to a channel's subscribers, if and when its batch commits.
-// A channel belongs to the shard that a key of its name would. Its result is 1.
+// A channel belongs to the shard that a key of its name would, unless it is named like a keyspace notification. Its result is 1.
 func PublishOp(channel string, payload []byte, opts ...WriteOption) Op {
 	return newOp(shard.Message{Channel: []byte(channel), Payload: payload}.Op(), opts)
 }

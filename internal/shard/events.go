@@ -65,7 +65,7 @@ func (c Channel) IsNotification() bool {
 func ChannelsKey(start []byte, whole bool) (key []byte, confined bool) {
 	database, rest, ofKey, is := cutEvent(start)
 	switch {
-	case !is, whole && !ofKey && string(rest) != expiredEvent:
+	case !is, database == 0 && whole && !ofKey && string(rest) != expiredEvent:
 		return start, whole || Tag(start) != nil
 	case database != 0:
 		return database.Prefix(), true

@@ -20,7 +20,7 @@ const (
 // IsMessage reports that an effect of this kind holds a message.
 func (k EffectKind) IsMessage() bool { return k == publish || k == publishSharded }
 
-// Channel is where messages are published. It belongs to the shard that a key of its name would.
+// Channel is where messages are published. It belongs to the shard that a key of its name would, unless it is named like a notification: see ChannelsKey.
 type Channel struct {
 	Name string
 	// Sharded marks the channels of SPUBLISH, which Redis keeps apart from those of PUBLISH.
@@ -44,6 +44,17 @@ type Message struct {
 
 // Hash is that of the message's Channel.
 func (m Message) Hash() ChannelHash { return HashOf(m.Channel) }
+
+// Home returns a key of the shard whose log has the message, which is one that its channel's subscribers read.
+func (m Message) Home() []byte {
+	if m.Sharded {
+		return m.Channel
+	}
+	if key, confined := ChannelsKey(m.Channel, true); confined {
+		return key
+	}
+	return m.Channel
+}
 
 // Op returns the op that publishes m.
 func (m Message) Op() Op {

@@ -119,8 +119,11 @@ func (r Row) Due(now WallTime) bool { return r.ExpiresAt != 0 && r.ExpiresAt <= 
 
 // Shard returns the shard that the op belongs to.
 func (o *Op) Shard(shards int) ID {
-	if o.Kind == OpDeleteTag {
+	switch o.Kind {
+	case OpDeleteTag:
 		return OfTag(o.Key, shards)
+	case OpPublish:
+		return Of(o.Message().Home(), shards)
 	}
 	return Of(o.Key, shards)
 }

@@ -47,6 +47,8 @@ type Options struct {
 	Memory int
 	// Widely has it send a wire.ListenWidely instead. Patterns and a Census need that.
 	Widely bool
+	// OfKeys says that its channels are keys, so that no name stands for a notification.
+	OfKeys bool
 }
 
 // Hub has no goroutine while it has no channel. It is safe for concurrent use.
@@ -83,7 +85,8 @@ func (m *Message) size() int { return len(m.Channel.Name) + len(m.Payload) + mes
 func (h *Hub) Subscribers(c shard.Channel, at shard.Position) (count int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if f := h.feeds[shard.Of([]byte(c.Name), h.opts.Shards)]; f != nil {
+	home := shard.Message{Channel: []byte(c.Name), Sharded: c.Sharded}.Home()
+	if f := h.feeds[shard.Of(home, h.opts.Shards)]; f != nil {
 		for _, matched := range f.matches(c) {
 			for _, l := range f.audiences[matched] {
 				if l.after < at {

@@ -48,7 +48,10 @@ func keyOf(c shard.Channel) (key []byte, confined bool) {
 
 // shardsOf returns the shards from first to end that may have messages for a channel or a pattern.
 func (h *Hub) shardsOf(c shard.Channel) (first, end shard.ID) {
-	key, confined := keyOf(c)
+	key, confined := []byte(c.Name), true
+	if !h.opts.OfKeys {
+		key, confined = keyOf(c)
+	}
 	if !confined {
 		return 0, shard.ID(h.opts.Shards)
 	}

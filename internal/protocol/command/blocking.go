@@ -3,7 +3,6 @@ package command
 import (
 	"bytes"
 	"math"
-	"slices"
 	"strings"
 	"time"
 
@@ -22,6 +21,7 @@ var errNegativeTimeout = invalid("timeout is negative")
 // Wait is what a call waits for after a null reply.
 type Wait struct {
 	Keys [][]byte // It goes on once one of these holds something of the Type.
+	Tags [][]byte // Their news tells that a tag of the keys was deleted, of which it must learn too.
 	Type shard.Type
 	// Shared says that those who wait with the same Group take from each other. Any other waiter only reads.
 	Shared  bool
@@ -61,10 +61,10 @@ func (c Call) Wait() Wait {
 
 func (c Call) waitForStreams() Wait {
 	o, _, _ := c.streamRead()
-	w := Wait{Keys: slices.Clip(c.Keys), Type: shard.TypeStream, Shared: o.grouped, Group: o.group, Count: 1, Timeout: o.timeout}
+	w := Wait{Keys: c.Keys, Type: shard.TypeStream, Shared: o.grouped, Group: o.group, Count: 1, Timeout: o.timeout}
 	for _, key := range c.Keys {
 		if tag := shard.Tag(key); o.grouped && tag != nil { // A consumer must learn that FLUSHDB has taken its group.
-			w.Keys = append(w.Keys, bareKey(tag))
+			w.Tags = append(w.Tags, bareKey(tag))
 		}
 	}
 	return w

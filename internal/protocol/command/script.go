@@ -249,9 +249,12 @@ func (s *Script) admit(words [][]byte) (Call, *wire.Refusal) {
 }
 
 func (s *Script) admitKey(c *Command, key []byte) *wire.Refusal {
-	shards := s.runner.Scripting.Shards
+	shards, home := s.runner.Scripting.Shards, key
+	if c.Has(namesChannel) {
+		home = shard.Message{Channel: key, Sharded: c.Name == "spublish"}.Home()
+	}
 	switch {
-	case s.declares(key) && !shard.Reserved(key):
+	case s.declares(home) && !shard.Reserved(key):
 		return nil
 	case len(shard.NameOf(key)) > shard.MaxKeyBytes:
 		return wire.ErrKeySize(len(shard.NameOf(key)))
@@ -259,9 +262,9 @@ func (s *Script) admitKey(c *Command, key []byte) *wire.Refusal {
 		return wire.ErrReserved
 	case len(s.Keys) == 0 && s.database == 0 && shards > 1:
 		return invalid(withoutShard+" in which to find %.*q; pass its keys in KEYS", MaxQuotedBytes, key)
-	case shard.Of(key, shards) != shard.Of(s.home, shards) && s.database != 0:
+	case shard.Of(home, shards) != shard.Of(s.home, shards) && s.database != 0:
 		return invalid("the channel %.*q is "+inOtherShard+" this database; publish outside the script", MaxQuotedBytes, key)
-	case shard.Of(key, shards) != shard.Of(s.home, shards):
+	case shard.Of(home, shards) != shard.Of(s.home, shards):
 		return invalid("the script's keys are "+inOtherShard+" %.*q; give them all a common {tag}, or SELECT a numbered database", MaxQuotedBytes, key)
 	case !c.Has(namesChannel):
 		s.runner.Scripting.Guard.Reach(key)

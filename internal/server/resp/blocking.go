@@ -26,8 +26,9 @@ const (
 
 // blocked is a connection's command that blocks.
 type blocked struct {
-	conn *conn
-	step step
+	conn   *conn
+	step   step
+	waiter *waiting.Waiter // Nil unless it is in the room.
 	// What came of the last try. Both are zero after an error.
 	empty    bool
 	position shard.Position
@@ -69,7 +70,7 @@ func (c *conn) block(a args) {
 	c.unload()
 	c.sendReplies() // Before it can be called, since a client may be slow to take them.
 	id, _ := b.step.home(c.server.opts.Shards)
-	w, bad := c.server.waiters.Enter(id, wait, c.commandBytes, b.position, b.wake)
+	b.waiter, bad = c.server.waiters.Enter(id, wait, c.commandBytes, b.position, b.client())
 	if bad != nil {
 		if b.step.blockingPop {
 			c.fenceAll(fenceBehind(bad))
@@ -77,27 +78,49 @@ func (c *conn) block(a args) {
 		c.fail(bad)
 		return
 	}
-	for b.await(w, deadline) {
+	b.retryUntil(deadline, id, call.Name)
+}
+
+// client describes the connection to the room. Only a subscriber sends anything while it is in there.
+func (b *blocked) client() waiting.Client {
+	client := waiting.Client{Wake: b.wake}
+	if c := b.conn; c.subscriber != nil {
+		client.Patience = stallNotice + time.Duration(c.server.commitTime.Load())
+	}
+	return client
+}
+
+// retryUntil tries a command of some name whenever the room calls it, until it has its reply.
+func (b *blocked) retryUntil(deadline time.Time, id shard.ID, name string) {
+	c := b.conn
+	for calledAt := b.await(deadline); calledAt != 0; calledAt = b.await(deadline) {
 		c.reviewLogin() // The token may have been withdrawn during the wait.
 		if c.login.access == auth.None {
-			w.Leave(0)
-			c.fail(c.denial(call.Name))
+			b.leaveRoom(0)
+			c.fail(c.denial(name))
 			return
 		}
-		c.server.backend.session.Observe(id, w.CalledAt()) // A read must not ask a copy that has yet to hear of the change.
+		c.server.backend.session.Observe(id, calledAt) // A read must not ask a copy that has yet to hear of the change.
 		if !b.try(false) {
-			w.Leave(0)
+			b.leaveRoom(0)
 			b.awaitClose()
 			return
 		}
 		if !b.empty {
-			w.Leave(b.position)
+			b.leaveRoom(0) // After an error. Otherwise takeReply has left.
 			return
 		}
-		w.FoundEmpty(b.position)
+		b.waiter.FoundEmpty(b.position)
 	}
-	w.Leave(0)
+	b.leaveRoom(0)
 	b.giveUp()
+}
+
+func (b *blocked) leaveRoom(poppedAt shard.Position) {
+	if b.waiter != nil {
+		b.waiter.Leave(poppedAt)
+		b.waiter = nil
+	}
 }
 
 // pin returns a call that means the same at every try. If it cannot, it has replied with why.
@@ -133,10 +156,11 @@ func (b *blocked) try(must bool) (tried bool) {
 
 // awaitClose holds a pop that a stopping server will not make. To close at once would make a worker drop its other connections too.
 func (b *blocked) awaitClose() {
-	b.await(nil, time.Time{})
+	b.await(time.Time{})
 	b.giveUp()
 }
 
+// takeReply leaves the room before it writes, since the client may be slow to take a large reply.
 func (b *blocked) takeReply(o *output, r *result) {
 	reads, reply := b.step.queries != nil, r.replyOf(0)
 	if reads {
@@ -148,9 +172,11 @@ func (b *blocked) takeReply(o *output, r *result) {
 	case b.empty:
 		b.position = r.position - 1 // Another client's push may follow the try in their shared entry.
 	case reads || len(reply) > 0 && reply[0] == '-':
+		b.leaveRoom(0)
 		o.Ready(reply)
 	default:
 		b.position = r.position
+		b.leaveRoom(r.position)
 		replyCommand(o, r)
 	}
 }
@@ -182,9 +208,9 @@ func (b *blocked) setReading(on bool, deadline time.Time) {
 	_ = b.conn.stream.socket.SetReadDeadline(deadline)
 }
 
-// await reports whether the room has called the waiter, if there is one, before a deadline, which may be zero. It reads ahead meanwhile,
+// await returns the position for which the room has called, or zero if it has not by a deadline, which may be zero. It reads ahead meanwhile,
 // since any hang-up ends the connection, as in Redis. So nothing is popped for a client that is known to have left.
-func (b *blocked) await(w *waiting.Waiter, deadline time.Time) (called bool) {
+func (b *blocked) await(deadline time.Time) (calledAt shard.Position) {
 	c, s := b.conn, &b.conn.stream
 	c.pause()
 	c.sendReplies()
@@ -192,9 +218,12 @@ func (b *blocked) await(w *waiting.Waiter, deadline time.Time) (called bool) {
 	b.setReading(true, deadline) // This may replace the interruption of a server that closes, so closing is asked afterwards.
 	const firstChunkBytes = 64
 	chunk := make([]byte, firstChunkBytes)
-	for !called && !c.done && !c.closing() && (deadline.IsZero() || time.Now().Before(deadline)) {
-		switch called = w != nil && w.CalledAt() != 0; {
-		case called:
+	for calledAt == 0 && !c.done && !c.closing() && (deadline.IsZero() || time.Now().Before(deadline)) {
+		if b.waiter != nil {
+			calledAt = b.waiter.CalledAt()
+		}
+		switch {
+		case calledAt != 0:
 		case s.backlog.size() >= afterGap.bytes || !s.hasBacklogRoom():
 			time.Sleep(fullLook)
 			c.done = link.CallerOf(s.socket).Gone
@@ -207,11 +236,14 @@ func (b *blocked) await(w *waiting.Waiter, deadline time.Time) (called bool) {
 		}
 	}
 	b.setReading(false, time.Time{})
-	c.done = c.done || called && link.CallerOf(s.socket).Gone
+	c.retakeFloor(lent)
+	c.done = c.done || calledAt != 0 && link.CallerOf(s.socket).Gone
 	c.presence.movedAt = clock.Now() // It has not stood still, but listened.
 	c.presence.readAt = c.presence.movedAt
 	c.presence.lateEnd = 0 // The client is known to wait, so the next try has all its time.
-	c.retakeFloor(lent)
 	c.stamp()
-	return called && !c.done
+	if c.done {
+		return 0
+	}
+	return calledAt
 }

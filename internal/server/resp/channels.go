@@ -141,7 +141,7 @@ func newHub(b *backend, memory int64, verb wire.Verb) *pubsub.Hub {
 		return route.Result{Response: *answer}
 	}
 	opts := pubsub.Options{Shards: b.shards, Ask: ask, Memory: int(max(memory/hubShare, 2*maxCommandBytes))}
-	opts.Widely = verb == wire.Listen
+	opts.Widely, opts.OfKeys = verb == wire.Listen, verb == wire.ListenKeys
 	return pubsub.NewHub(opts)
 }
 

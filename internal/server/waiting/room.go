@@ -10,7 +10,10 @@ package waiting
 import (
 	"container/list"
 	"context"
+	"fmt"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/pubsub"
 	"github.com/cascade-kv/cascade/internal/protocol/command"
@@ -67,6 +70,8 @@ type demand struct {
 	of     shard.Type
 	group  string
 	reader *Waiter // Set for one that takes nothing from anyone.
+	// keys is set in the line of a tag. That one waiter's keys have outlived a deletion says nothing of another's.
+	keys string
 }
 
 // queue is the waiters of a key that have one demand.
@@ -104,33 +109,61 @@ func (q *queue) review() {
 	members := q.supply()
 	for e := q.waiters.Front(); e != nil && q.called < members; e = e.Next() {
 		w, _ := e.Value.(*Waiter)
-		if w.caller != nil {
+		if w.caller != nil || w.away {
 			continue
 		}
 		if q.called > 0 && q.called+w.count > members {
 			return
 		}
-		w.caller = q
-		q.called += w.count
-		w.wake()
+		w.callFor(q)
 	}
+}
+
+// Client is the connection of a waiter.
+type Client struct {
+	// Wake runs with each call, which may come at once. It must not block, and never runs once Leave has returned.
+	Wake func()
+	// Patience, unless it is zero, is how long a call holds up the next waiter. It is for a connection
+	// that may have to wait for its client before it can report.
+	Patience time.Duration
 }
 
 // Waiter is one blocked command.
 type Waiter struct {
 	room   *Room
 	count  int
-	wake   func()
+	client Client
 	bytes  int
 	queues []*queue
 	places []*list.Element // In each of those.
 	caller *queue          // Nil unless it is to try.
+	lapse  *time.Timer     // Of the present call, if the client has a Patience.
+	away   bool            // A call has lapsed, so it gets no other until it asks.
 }
 
-// Enter adds a command of some size, whose keys are in one shard and had nothing for it at a position. The room runs wake
-// with each call, which may come at once. That must not block, and never runs once Leave has returned.
-func (r *Room) Enter(id shard.ID, wait command.Wait, bytes int, emptyAt shard.Position, wake func()) (*Waiter, *wire.Refusal) {
-	w := &Waiter{room: r, count: wait.Count, wake: wake, bytes: 2*bytes + len(wait.Keys)*keyOverhead}
+func (w *Waiter) callFor(q *queue) {
+	w.caller = q
+	q.called += w.count
+	w.client.Wake()
+	if w.client.Patience == 0 {
+		return
+	}
+	var lapse *time.Timer
+	lapse = time.AfterFunc(w.client.Patience, func() {
+		w.room.mu.Lock()
+		defer w.room.mu.Unlock()
+		if w.lapse == lapse {
+			w.away = true
+			w.endCall()
+		}
+	})
+	w.lapse = lapse
+}
+
+// Enter adds a command of some size, whose keys are in one shard and had nothing for it at a position.
+func (r *Room) Enter(id shard.ID, wait command.Wait, bytes int, emptyAt shard.Position, client Client) (*Waiter, *wire.Refusal) {
+	keys := slices.Concat(wait.Keys, wait.Tags)
+	w := &Waiter{room: r, count: wait.Count, client: client, bytes: 2*bytes + len(keys)*keyOverhead}
 	d := demand{of: wait.Type, group: string(wait.Group)}
 	if !wait.Shared {
 		d.reader = w
@@ -143,7 +176,10 @@ func (r *Room) Enter(id shard.ID, wait command.Wait, bytes int, emptyAt shard.Po
 	r.waiters++
 	r.freeBytes -= w.bytes
 	var added []*line
-	for _, key := range wait.Keys {
+	for i, key := range keys {
+		if i == len(wait.Keys) {
+			d.keys = fmt.Sprintf("%q", wait.Keys)
+		}
 		l := r.lines[string(key)]
 		if l == nil {
 			l = &line{key: string(key), queues: map[demand]*queue{}}
@@ -163,6 +199,10 @@ func (r *Room) Enter(id shard.ID, wait command.Wait, bytes int, emptyAt shard.Po
 func (w *Waiter) CalledAt() shard.Position {
 	w.room.mu.Lock()
 	defer w.room.mu.Unlock()
+	if w.away {
+		w.away = false
+		w.endCall()
+	}
 	if w.caller == nil {
 		return 0
 	}
@@ -184,6 +224,10 @@ func (w *Waiter) foundEmpty(at shard.Position) {
 }
 
 func (w *Waiter) endCall() {
+	if w.lapse != nil {
+		w.lapse.Stop()
+		w.lapse = nil
+	}
 	if w.caller != nil {
 		w.caller.called -= w.count
 		w.caller = nil
