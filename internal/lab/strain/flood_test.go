@@ -40,10 +40,17 @@ const (
 
 var gaveUp = regexp.MustCompile(`time=(\S+) .* reason="it has been busy for ` + busyFor.String())
 
-// wantOnlyShedding fails the test if a request failed for any reason but overload.
+// wantOnlyShedding fails the test if a request failed for any reason but overload. A stall of the machine excuses only what time can cause.
 func wantOnlyShedding(t *testing.T, f bench.Figures) {
 	t.Helper()
-	if shed := f.Failures[wire.Overloaded.String()]; shed != f.Reads.Failed+f.Writes.Failed {
+	timed := f.Failures[wire.Overloaded.String()]
+	for _, code := range []wire.Code{wire.Unknown, wire.Unavailable, wire.Stale, wire.Behind} {
+		timed += f.Failures[code.String()]
+	}
+	switch failed := f.Reads.Failed + f.Writes.Failed; {
+	case timed != failed:
+		t.Errorf("requests failed with %v", f.Failures)
+	case f.Failures[wire.Overloaded.String()] != failed:
 		fair.Timed(t).Errorf("requests failed with %v", f.Failures)
 	}
 }

@@ -3,12 +3,14 @@
 package strain
 
 import (
-	"context"
 	"errors"
+	"fmt"
+	"os"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/cascade-kv/cascade"
-	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/lab/bench"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/net/auth"
@@ -61,26 +63,27 @@ func (b *background) finish() {
 	}
 }
 
-// watchMemory returns a function that ends the watch, and gives the most that any
-// of the nodes had resident.
+// watchMemory returns a function that gives the most that any of some nodes has had resident since.
+// The kernel keeps that peak, so a node that is too busy to answer does not pass for small.
 func (r *rig) watchMemory(nodes ...*devcluster.Node) func() uint64 {
-	ctx, stop := context.WithCancel(r.t.Context())
-	var ids []shard.NodeID
+	const resetPeak = "5"
 	for _, n := range nodes {
-		ids = append(ids, n.ID)
-	}
-	peak := make(chan uint64, 1)
-	go func() {
-		var most uint64
-		for bench.Sleep(ctx, 5*poll) == nil {
-			for _, status := range survey.Ask(ctx, r.observer, ids).Status {
-				most = max(most, status.Memory)
-			}
+		if n.Alive() {
+			r.must(os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", n.PID()), []byte(resetPeak), 0))
 		}
-		peak <- most
-	}()
-	return func() uint64 {
-		stop()
-		return <-peak
 	}
+	return func() (most uint64) {
+		for _, n := range nodes {
+			most = max(most, r.peakOf(n.Process))
+		}
+		return most
+	}
+}
+
+func (r *rig) peakOf(p *devcluster.Process) uint64 {
+	process, err := procfs.NewProc(p.PID())
+	r.must(err)
+	status, err := process.NewStatus()
+	r.must(err)
+	return status.VmHWM
 }

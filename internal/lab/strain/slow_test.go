@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/redis/go-redis/v9"
 
 	"github.com/cascade-kv/cascade"
@@ -69,12 +68,9 @@ func (r *rig) wantWithinMemory(n *devcluster.Node) uint64 {
 
 // mostResident returns the most bytes that a process has had, and logs them.
 func (r *rig) mostResident(p *devcluster.Process) uint64 {
-	process, err := procfs.NewProc(p.PID())
-	r.must(err)
-	status, err := process.NewStatus()
-	r.must(err)
-	r.t.Logf("%s had at most %d MiB resident, %.2f times --memory", p.Name, status.VmHWM>>20, float64(status.VmHWM)/slowMemory)
-	return status.VmHWM
+	most := r.peakOf(p)
+	r.t.Logf("%s had at most %d MiB resident, %.2f times --memory", p.Name, most>>20, float64(most)/slowMemory)
+	return most
 }
 
 func TestSlowRedisClientsWithLargeValues(t *testing.T) {
