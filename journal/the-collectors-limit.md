@@ -18,6 +18,7 @@ These are the fullest node's peaks, in times `--memory`, for a thousand puts of 
 **What failed.**
 
 - Refusing alone was too eager. The frames that waited to be refused were themselves a third of the heap, so the node stayed short, and confirmed a third as many puts.
+- At first any write of 16 KiB was refused. That took in the small writes of pipelines, which a server merges, and `TestFloodThroughRESP` failed in both of two runs. Now the size of the values counts.
 - At first a frame waited for room for at most 3 s, as it does for a place. A crowd then gave up together, and evicted each other as before.
 - A fixed mark of three quarters would refuse large writes for good on a node whose indexes and request ids fill its heap. So the mark is also at least halfway from the lasting heap to the limit. This was reasoned, and `TestTheLimitGivesWayToWhatLasts` holds it.
 
