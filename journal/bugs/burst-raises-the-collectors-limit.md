@@ -12,11 +12,11 @@ The C heap was also three times what the limit allowed for, and a primary kept 6
 
 **Fix.** [The decision](../the-collectors-limit.md) has each step with its figures.
 
-- Only what every collection has found for 3 to 6 s raises the limit. Above three quarters of it the node reads few large frames, and refuses large writes.
+- Only what every collection has found for 3 to 6 s raises the limit past the memory that is free. Above three quarters of it the node reads few large frames, and refuses large writes.
 - What the process has outside Go's heap is measured after each collection.
 - A large frame is charged at its declared size, waits in line for room, and is allocated once.
 - A primary's waiting writes may take a twelfth of its memory.
 
-**Cost.** On four busy cores, 484 to 512 of the puts were confirmed, against 457 to 620. The peak was 0.85 to 0.87.
+**Cost.** On four busy cores, 346 to 382 of the puts were confirmed, against 457 to 620, and the rest were refused sooner. The peak was 0.85 to 0.87. Floods of small Redis writes at such a node lost 11 to 21% of their rate.
 
 **Tests.** `TestNoisySamplesRaiseNoLimit`, `TestWhatIsMeasuredOutsideTheHeapLowersTheLimit`, `TestLargeFramesWaitInLineAndEvictNobody` and `TestWhatWaitsAtAPrimaryFollowsItsMemory`. The burst's test now also needs a confirmed put, during the burst and after it.

@@ -37,8 +37,20 @@ func (b *budget) judge(u usage, now time.Time) (limit int64, short bool) {
 	b.least = min(b.least, u.live)
 	lasting := min(b.least, b.leastBefore)
 
-	room := b.bytes - max(programBytes+b.unmanaged, u.unmanaged)
-	limit = max(room-room/overshootShare, lasting+lasting/5+leastGarbage)
+	limit = max(b.roomBeside(max(programBytes+b.unmanaged, u.unmanaged)), withGarbage(lasting))
 	// Refusing writes frees nothing that lasts, so a heap that is full of that still has room for some.
-	return limit, u.live > max(limit/4*3, (lasting+limit)/2)
+	short = u.live > max(limit/4*3, (lasting+limit)/2)
+	if u.unmanaged > 0 { // A burst's garbage may borrow what the caches have yet to fill.
+		limit = max(limit, min(withGarbage(u.live), b.roomBeside(u.unmanaged)))
+	}
+	return limit, short
 }
+
+// roomBeside returns the limit under which the heap fits beside so much other memory.
+func (b *budget) roomBeside(unmanaged int64) int64 {
+	room := b.bytes - unmanaged
+	return room - room/overshootShare
+}
+
+// withGarbage returns the least limit that keeps the collector from running without pause.
+func withGarbage(live int64) int64 { return live + live/5 + leastGarbage }

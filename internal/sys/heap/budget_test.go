@@ -29,6 +29,14 @@ func TestNoisySamplesRaiseNoLimit(t *testing.T) {
 	}
 }
 
+func TestABurstBorrowsOnlyWhatTheCachesLeave(t *testing.T) {
+	const unmanaged = 60 * mib
+	b, now, usual := smallNode()
+	if limit, short := b.judge(usage{live: 174 * mib, unmanaged: unmanaged}, now); limit <= usual || limit+unmanaged > b.bytes || !short {
+		t.Errorf("the limit is %d MiB, and short is %v", limit/mib, short)
+	}
+}
+
 func TestTheLimitGivesWayToWhatLasts(t *testing.T) {
 	const live = 200 * mib
 	b, now, _ := smallNode()

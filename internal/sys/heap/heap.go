@@ -1,6 +1,6 @@
 // Package heap keeps a process within its memory, by setting the collector's limit after each collection.
 //
-// The limit is what the process may have, less all that it has outside Go's heap. A burst of requests does not raise it.
+// The limit is what the process may have, less all that it has outside Go's heap. A burst of requests does not raise it further.
 // The process is then Short, and its servers read fewer large frames and refuse large writes, until the burst has drained. The limit gives way only to
 // what stays in use for seconds, since collecting without pause would turn a shortage of memory into an outage.
 package heap
