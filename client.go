@@ -82,7 +82,7 @@ func Dial(ctx context.Context, addr string, opts Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	router, err := route.Dial(ctx, route.Seeds(addr), route.Options{Region: opts.Region, Zone: opts.Zone, Prefer: opts.Prefer, Credentials: credentials})
+	router, err := route.Dial(ctx, route.Seeds(addr), route.Options{Region: opts.Region, Zone: opts.Zone, Prefer: opts.Prefer, Credentials: credentials, Thin: true})
 	if err != nil {
 		return nil, err
 	}
@@ -105,8 +105,16 @@ func (c *Client) Close() error {
 // Region returns the region that the client reads from when it can.
 func (c *Client) Region() Region { return c.router.Region() }
 
-// Nodes returns the cluster's nodes, as last heard.
-func (c *Client) Nodes() []Node { return slices.Clone(c.router.Layout().Nodes) }
+// Nodes returns the cluster's nodes, as last heard. A client that has dialled gateways
+// first asks one, if it has not needed the nodes yet, and returns none if that fails.
+func (c *Client) Nodes() []Node {
+	ctx := context.Background()
+	layout, failed := c.router.WholeLayout(ctx, c.plan(ctx))
+	if failed != nil {
+		return nil
+	}
+	return slices.Clone(layout.Nodes)
+}
 
 // Shards returns the number of shards, which never changes.
 func (c *Client) Shards() int { return c.shards }
@@ -122,6 +130,9 @@ type Location struct {
 
 // Locate returns a shard's sync set, as a near node or the client last heard it.
 func (c *Client) Locate(ctx context.Context, id ShardID) (Location, error) {
+	if _, failed := c.router.WholeLayout(ctx, c.plan(ctx)); failed != nil {
+		return Location{}, failed
+	}
 	result := c.router.Do(ctx, &wire.Request{Verb: wire.Locate, Shard: id}, c.plan(ctx))
 	if result.Err != nil {
 		return Location{}, result.Err

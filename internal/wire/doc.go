@@ -34,8 +34,9 @@
 // stalled, 3 cut off), the name of a follower that fares better, which may be empty, and a config.
 //
 // A gateway takes hellos of the kind client on its Redis port, and its welcome has no node, but may have a zone. It
-// passes on reads, writes and Locate, and names the node that answered as a forwarder does. It answers Time, Describe
-// and Revise itself, and ReviseAfresh once it has asked a node. Its answer to Reach is "cut off" if it hears no node,
+// passes on reads, writes and Locate, and names the node that answered as a forwarder does. It answers Time, Describe,
+// Revise and Outline itself, and ReviseAfresh and OutlineAfresh once it has asked a node.
+// Its answer to Reach is "cut off" if it hears no node,
 // and "stalled" if the shard's writes have found no way for 3 s. With Withdraw, a client says that nobody waits any
 // more for the request with that id: any at a gateway, or a Get with queries at a node. It has no answer of its own. A
 // client also gets the code 7d, in the form of a refusal, while a long query is getting

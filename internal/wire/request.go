@@ -72,7 +72,18 @@ const (
 	// WeighGroup has a node ask its group to Weigh, and returns the Pulses of those that answer as JSON in Document.
 	// It needs the admin token.
 	WeighGroup
+	// Outline asks a gateway whose welcome offers it for a layouts.Outline, as JSON in Document. That is empty
+	// unless the gateway's layout is newer than Version, or that is zero.
+	Outline
+	// OutlineAfresh is to Outline what ReviseAfresh is to Revise.
+	OutlineAfresh
 )
+
+// IsOutline reports that only a gateway which offers outlines knows the verb.
+func (v Verb) IsOutline() bool { return v == Outline || v == OutlineAfresh }
+
+// IsAfresh reports that a gateway answers the verb only once it has asked a node.
+func (v Verb) IsAfresh() bool { return v == ReviseAfresh || v == OutlineAfresh }
 
 // Request is one call from a client.
 type Request struct {
@@ -166,7 +177,7 @@ func (r *Request) walk(c *codec) {
 		c.wideInterest(detail(c, &r.Interest))
 	case Measure, HandOver:
 		number(c, &r.Since)
-	case Revise, ReviseAfresh:
+	case Revise, ReviseAfresh, Outline, OutlineAfresh:
 		number(c, &r.Version)
 	case Renew:
 		number(c, &r.Generation)

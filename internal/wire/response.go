@@ -189,7 +189,7 @@ func (r *Response) walk(c *codec) {
 		c.config(&r.Config)
 	case Locate:
 		c.config(&r.Config)
-	case Describe, CountListeners, Inspect, Examine, Measure, Revise, Weigh, Holdouts, AdoptHomes, ReviseAfresh, WeighGroup:
+	case Describe, CountListeners, Inspect, Examine, Measure, Revise, Weigh, Holdouts, AdoptHomes, ReviseAfresh, WeighGroup, Outline, OutlineAfresh:
 		c.bytes(&r.Document)
 	default:
 		c.fail()

@@ -121,6 +121,7 @@ func everyRequest() []Request {
 		{Verb: Scan, After: all.After, MaxAge: all.MaxAge, Range: all.Range},
 		{Verb: Follow, After: all.After, MaxAge: all.MaxAge, Tag: all.Tag},
 		{Verb: Change, Write: all.Write}, {Verb: Measure, Since: all.Since},
+		{Verb: Outline, Version: all.Version}, {Verb: OutlineAfresh, Version: all.Version},
 		{Verb: Revise, Version: all.Version}, {Verb: Weigh}, {Verb: Holdouts}, {Verb: AgreedTime}, {Verb: WeighGroup}, {Verb: Locate}, {Verb: Describe}, {Verb: Inspect}, {Verb: Examine},
 		{Verb: Renew, Generation: all.Generation}, {Verb: Reach}, {Verb: AdoptHomes, Homes: all.Homes}, {Verb: ReviseAfresh, Version: all.Version},
 		{Verb: Cut, Keys: all.Keys}, {Verb: Trace, After: all.After, MaxAge: all.MaxAge, Keys: all.Keys, Values: true},

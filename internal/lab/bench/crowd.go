@@ -149,7 +149,7 @@ type dialled struct {
 
 func (l *Load) newProgram(number int, home []placement.Node, zone shard.Zone) *program {
 	p := &program{client: l.newThinClient(number, home[0].Region), current: &dialled{ready: make(chan struct{})}}
-	p.submit, p.zone, p.opts = p.send, zone, route.Options{Region: p.region, Zone: zone, Credentials: l.opts.Credentials}
+	p.submit, p.zone, p.opts = p.send, zone, route.Options{Region: p.region, Zone: zone, Credentials: l.opts.Credentials, Thin: true}
 	for _, i := range rand.Perm(len(home))[:min(len(home), maxSeeds)] {
 		p.seeds = append(p.seeds, home[i].Addr)
 	}

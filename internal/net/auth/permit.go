@@ -85,7 +85,7 @@ func (r *Rights) confine(req *wire.Request) *wire.Refusal {
 		inside = r.Within.HasKey(req.Listing.Prefix)
 	case wire.Follow, wire.Listen: // Their answers are narrowed.
 		inside = true
-	case wire.Locate, wire.Describe, wire.Revise, wire.ReviseAfresh, wire.Time, wire.AgreedTime, wire.Reach, wire.Withdraw: // They show no key.
+	case wire.Locate, wire.Describe, wire.Revise, wire.ReviseAfresh, wire.Outline, wire.OutlineAfresh, wire.Time, wire.AgreedTime, wire.Reach, wire.Withdraw: // They show no key.
 		inside = true
 	default:
 	}

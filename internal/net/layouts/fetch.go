@@ -27,11 +27,13 @@ var ErrAskedToWait = errors.New("the node is starting or recovering, and asks cl
 type Fetcher struct {
 	Client  link.ClientOptions                 // Its Silence also bounds the wait for the layout.
 	Explain func(addr string, err error) error // Words the failure at one address.
+	Thin    bool                               // It takes an outline from a gateway that gives one, unless the caller has a layout.
 }
 
 // Description is a layout, and where it came from.
 type Description struct {
 	Layout *placement.Layout
+	Rounds []time.Duration // Not nil if the layout is an Outline's.
 	From   link.Welcome
 	Took   time.Duration // Without the time in a line.
 }
@@ -104,6 +106,13 @@ func (f Fetcher) describe(ctx context.Context, addr string, have *placement.Layo
 	ctx, cancel := context.WithTimeout(ctx, o.Silence)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close() })
+	if have == nil && f.Thin && welcome.Outlines {
+		outline, err := fetchOutline(conn)
+		if err != nil {
+			return nil, cmp.Or(ctx.Err(), err)
+		}
+		return &Description{Layout: outline.Layout(), Rounds: outline.Rounds, From: welcome, Took: time.Since(began)}, nil
+	}
 	if have != nil && welcome.Cluster == have.Cluster {
 		if document, err := fetchDocument(conn, wire.Request{Call: 1, Verb: wire.Revise, Version: have.Version}); err == nil {
 			if layout, err := Revised(have, document); err == nil {
@@ -120,6 +129,18 @@ func (f Fetcher) describe(ctx context.Context, addr string, have *placement.Layo
 		return nil, fmt.Errorf("its layout is unusable: %w", err)
 	}
 	return &Description{Layout: layout, From: welcome, Took: time.Since(began)}, nil
+}
+
+func fetchOutline(conn *link.Conn) (*Outline, error) {
+	document, err := fetchDocument(conn, wire.Request{Call: 1, Verb: wire.Outline})
+	if err != nil {
+		return nil, err
+	}
+	outline, err := ParseOutline(document)
+	if err != nil {
+		return nil, fmt.Errorf("its outline of the layout is unusable: %w", err)
+	}
+	return outline, nil
 }
 
 func fetchDocument(conn *link.Conn, req wire.Request) ([]byte, error) {

@@ -44,7 +44,7 @@ func (g Gateway) Serve(nc net.Conn, first []byte, serve func(*Conn, Hello), ende
 	if err == nil {
 		err = writeGreeting(nc, Welcome{
 			Cluster: g.Cluster, Region: g.Region, Zone: g.Zone, Machine: g.Machine, Version: hello.Version, Level: shard.NewestLevel,
-			Clock: clock.Now(), Wall: g.TimeOfDay(), Within: hello.Rights.Within,
+			Clock: clock.Now(), Wall: g.TimeOfDay(), Within: hello.Rights.Within, Outlines: true,
 		})
 	} else if refused, ok := asRefusal(err); ok {
 		_ = writeRefusal(nc, refused.Reason) // The client is turned away whether it hears why or not.

@@ -85,6 +85,8 @@ type Welcome struct {
 	Machine shard.MachineID    `json:"machine,omitempty"` // So that a client can tell whether it shares the node's clocks.
 	Level   shard.Level        `json:"level,omitempty"`   // The newest that the node supports.
 	Within  *shard.Confinement `json:"within,omitempty"`  // That of the client's token.
+	// Outlines says that a gateway answers wire.Outline.
+	Outlines bool `json:"outlines,omitempty"`
 
 	// Asked is on the dialler's clock, from just before its Hello left. The node read Clock after that.
 	Asked shard.Instant `json:"-"`

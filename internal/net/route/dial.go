@@ -46,7 +46,7 @@ func Dial(ctx context.Context, seeds []string, opts Options) (*Router, error) {
 	opts.Region = cmp.Or(opts.Region, found.From.Region)
 	r := New(found.Layout, opts)
 	r.seeds, r.reach, r.nextRefresh = slices.Clone(seeds), found.Took, r.now()
-	r.within = found.From.Within
+	r.within, r.thin.rounds = found.From.Within, found.Rounds
 	if found.From.FromGateway() {
 		r.useGateways(seeds)
 	}
@@ -67,6 +67,7 @@ func (r *Router) KeyIn(id shard.ID) []byte {
 func (o Options) fetcher() layouts.Fetcher {
 	return layouts.Fetcher{
 		Client:  link.ClientOptions{Region: o.Region, Credentials: o.Credentials, Operator: o.Operator, Silence: dialTimeout, Connect: o.Connect},
+		Thin:    o.Thin && o.Prefer == "", // Dial checks that name.
 		Explain: func(addr string, err error) error { return connectionError(addr, err) },
 	}
 }

@@ -32,6 +32,11 @@ func HomesOf(l *placement.Layout, wanted shard.Region) (shard.Homes, *Error) {
 
 // update brings the layout up to some node's.
 func (r *Router) update(ctx context.Context, plan Plan) *Error {
+	if r.outlined() {
+		if err := r.updateOutline(ctx, wire.OutlineAfresh, plan); err != nil || r.outlined() {
+			return err
+		}
+	}
 	have, verb := r.Layout(), wire.Revise
 	if r.UsesGateways() {
 		verb = wire.ReviseAfresh

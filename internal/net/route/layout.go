@@ -16,7 +16,7 @@ const maxRefreshDoublings = 2 // Of that time, while they fail.
 
 // refresh fetches the layout in the background, since it may be outdated.
 func (r *Router) refresh(now shard.Instant) {
-	if len(r.seeds) == 0 || now < r.nextRefresh || r.ctx.Err() != nil {
+	if len(r.seeds) == 0 || r.outlined() || now < r.nextRefresh || r.ctx.Err() != nil {
 		return
 	}
 	r.refreshes = min(r.refreshes+1, maxRefreshDoublings)
@@ -109,6 +109,10 @@ func (r *Router) revise(p *peer, now shard.Instant) {
 	if now < r.nextRevise {
 		return
 	}
+	if r.outlined() {
+		r.pollOutline(p, now)
+		return
+	}
 	r.nextRevise = now.Add(reviseGap + p.distance)
 	have := r.Layout()
 	r.start(r.newCall(&wire.Request{Verb: wire.Revise, Version: have.Version}, Plan{Node: p.ID, Timeout: dialTimeout}, ReceiverFunc(func(result *Result) {
@@ -146,13 +150,23 @@ func (r *Router) fetchLayout(p *peer, now shard.Instant) {
 // Layout returns the current layout.
 func (r *Router) Layout() *placement.Layout { return r.layout.Load() }
 
-// SetLayout adopts a newer layout of the same cluster, and ignores any other.
+// SetLayout adopts a newer layout of the same cluster, and ignores any other. It replaces an outline of any version.
 func (r *Router) SetLayout(layout *placement.Layout) {
 	r.mu.Lock()
 	defer r.unlock()
-	if old := r.Layout(); layout.Cluster == old.Cluster && layout.Shards() == old.Shards() && layout.Version > old.Version {
+	switch {
+	case !r.ofSameCluster(layout):
+	case r.outlined():
+		r.thin.rounds, r.nextRevise = nil, 0
+		r.homesUntil.Store(0)
+		r.adopt(layout)
+	case layout.Version > r.Layout().Version:
 		r.adopt(layout)
 	}
+}
+
+func (r *Router) ofSameCluster(layout *placement.Layout) bool {
+	return layout.Cluster == r.Layout().Cluster && layout.Shards() == r.Layout().Shards()
 }
 
 func (r *Router) adopt(layout *placement.Layout) {

@@ -5,13 +5,18 @@ import (
 	"fmt"
 
 	"github.com/cascade-kv/cascade/internal/shard"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // Level returns the cluster's feature level. A router hears of a new layout only when it goes astray,
 // so while its own is below the newest level, it asks a node. The Result says whether that failed.
 func (r *Router) Level(ctx context.Context, plan Plan) (shard.Level, Result) {
 	var result Result
-	if r.Layout().Level < shard.NewestLevel {
+	switch {
+	case r.Layout().Level >= shard.NewestLevel:
+	case r.outlined():
+		result.Err = r.updateOutline(ctx, wire.Outline, plan)
+	default:
 		result = r.describe(ctx, plan)
 	}
 	return r.Layout().Level.Number(), result

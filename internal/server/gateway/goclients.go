@@ -9,10 +9,8 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/auth"
-	"github.com/cascade-kv/cascade/internal/net/layouts"
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/net/route"
-	"github.com/cascade-kv/cascade/internal/placement"
 	"github.com/cascade-kv/cascade/internal/protocol/freshness"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
@@ -43,16 +41,14 @@ type goClients struct {
 	held    *link.Holdings
 	stopped <-chan struct{}
 
-	afresh   afresh
-	layouts  layouts.History
-	noting   sync.Mutex
-	lastSeen *placement.Layout // The newest that a client has been told of.
+	afresh  afresh
+	layouts *toldLayouts
 }
 
 func (g *gateway) newGoClients(router *route.Router, session *route.Session, cluster *clusterClock) *goClients {
 	layout := router.Layout()
 	return &goClients{
-		router: router, session: session, cluster: cluster, metrics: g.metrics, answers: g.answers, held: link.NewHoldings(g.inTransit()), stopped: g.stopped, lastSeen: layout,
+		router: router, session: session, cluster: cluster, metrics: g.metrics, answers: g.answers, held: link.NewHoldings(g.inTransit()), stopped: g.stopped, layouts: newToldLayouts(router),
 		door: link.Gateway{
 			Cluster: layout.Cluster, Region: router.Region(), Zone: g.Zone, Machine: machine.ID(), Callers: g.access.callers,
 			TimeOfDay: func() shard.WallTime { return router.TimeOfDay(cluster.timeOfDay().Latest) },
@@ -169,7 +165,7 @@ func (c *goClient) take(req *wire.Request) {
 		out.Refusal = *bad
 	case req.Verb == wire.Reach:
 		out.Outlook = c.outlook(req.Shard)
-	case !req.IsRead() && req.Verb != wire.Change && req.Verb != wire.Locate && req.Verb != wire.ReviseAfresh:
+	case !req.IsRead() && req.Verb != wire.Change && req.Verb != wire.Locate && !req.Verb.IsAfresh():
 		c.describe(req, &out)
 	default:
 		if bad = c.pass(req); bad == nil {
@@ -203,7 +199,7 @@ func (c *goClient) pass(req *wire.Request) *wire.Refusal {
 	if full := c.places.take(t); full != nil {
 		return full
 	}
-	if req.Verb == wire.ReviseAfresh {
+	if req.Verb.IsAfresh() {
 		c.askAfresh(question{t, req.Version})
 		return nil
 	}
@@ -277,25 +273,12 @@ func (s *goClients) describe(req *wire.Request, out *wire.Response) {
 	switch req.Verb {
 	case wire.Time:
 		out.Clock, out.Wall = clock.Now(), s.door.TimeOfDay()
-	case wire.Describe:
-		out.Document, err = s.layouts.Encode(s.layout())
-	case wire.Revise, wire.ReviseAfresh:
-		err = s.layouts.Revise(req.Version, s.layout().Version, out)
+	case wire.Describe, wire.Revise, wire.ReviseAfresh, wire.Outline, wire.OutlineAfresh:
+		err = s.layouts.answer(req.Verb, req.Version, out)
 	default:
 		out.Refusal = *errNotANode
 	}
 	if err != nil {
 		out.Refusal = *wire.Refuse(wire.Unavailable, "%v", err)
 	}
-}
-
-// layout returns the router's, once the change to it has been noted.
-func (s *goClients) layout() *placement.Layout {
-	s.noting.Lock()
-	defer s.noting.Unlock()
-	if newest := s.router.Layout(); newest != s.lastSeen {
-		s.layouts.Note(placement.Diff(s.lastSeen, newest))
-		s.lastSeen = newest
-	}
-	return s.lastSeen
 }
