@@ -25,3 +25,21 @@ func TestT5OnlyAnEmptyCopyTakesASnapshotThatIsCheaperThanTheLog(t *testing.T) {
 		})
 	}
 }
+
+// Writes wait for this copy, and its primary feeds it.
+func TestT5AnEmptyJoinerTakesASnapshotThatIsCheaperThanTheLog(t *testing.T) {
+	tell(t, `
+		cluster nodes=4
+		keep-log *
+		load 20ms
+		advance 2s
+		outgrow-log *
+		wipe f1
+		kill c
+		advance 1s
+		drop f1 * Attach Probe
+		start f1
+		within 5s members=a,b,f1 writable=yes
+		expect f1.installs=1
+	`)
+}

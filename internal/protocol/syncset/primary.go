@@ -288,12 +288,16 @@ func (p *primary) onReject(from *peer.Peer, m *wire.Reject) {
 	if o == nil || p.resignsOver(m.Committed) || m.Attempt != o.attempt {
 		return
 	}
-	trimmed := m.Committed.Position < c.Base()
+	base := c.Base()
+	if o.stage == invited {
+		base = c.BaseFor(m.Committed.Position)
+	}
+	trimmed := m.Committed.Position < base
 	switch {
 	case !trimmed && !c.AtHand(m.Committed.Position): // It will reject the next round too.
 	case o.stage == invited && p.tooFarBehind(o, m.Committed.Position):
 		p.dismiss(o) // It catches up from the tree first. Such a burst from here would hold up the pings.
-	case trimmed && o.synced >= c.Base() && o.synced > o.retried:
+	case trimmed && o.synced >= base && o.synced > o.retried:
 		if point, ok := c.PointAt(o.synced); ok {
 			o.sent, o.attempt = point, o.attempt+1
 			c.Touch()
@@ -301,7 +305,7 @@ func (p *primary) onReject(from *peer.Peer, m *wire.Reject) {
 		o.retried = o.synced
 	case trimmed:
 		o.heardAt = p.host.Now
-		from.Send(wire.Live, c.ID, &wire.Reinstall{Base: c.Base()})
+		from.Send(wire.Live, c.ID, &wire.Reinstall{Base: base})
 	default:
 		// If its committed entry differs from ours, it learns so from the next append.
 		if point, ok := c.PointAt(m.Committed.Position); ok && point != o.sent {
