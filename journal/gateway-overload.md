@@ -40,6 +40,19 @@ With the window, the gateway's mean answer took 0.4 s in place of 0.6 to 0.7 s, 
 - **The client's window** (`route/gatewaywindow.go`). A refused client bounds what it has in flight to that gateway. The gates could not do that, since each has one shard and allows at least 64 calls.
 - **The router's own delay** (`route/busy.go`) is the time from waking a connection's writer to packing its frame. It puts a first hedge off by at most 0.77 s.
 - **A full gateway** answers a Go client's first message with an alert of TLS. A refusal in plain text was rejected, because earlier clients would have blamed their credentials. They take the alert for "too many clients are connecting at once".
+- **An outline** (`layouts/outline.go`) is all that a Go client takes from a gateway until it needs a node: each shard's group, the level, the homes, and one round trip for each group. That is 12 KB at its dial and at most twice a minute. It was 588 KB, a question each second, and about 8 KB for each change. Runs of shards took 61 KB, since the shards are dealt to the groups in turn. The price is that the first `Nodes`, `Locate` or `Local` read waits for the whole layout.
+
+## Redis clients
+
+The same gateway, with a third of a core, served 700 Redis connections under TLS.
+
+| Clients | Offered 4,000 | 12,000 | 36,000 |
+|---|---|---|---|
+| Each waits for its reply | 3,300 in time | 3,300 in time | 3,700 in time, and all 2 s after the load had gone |
+| Each sends without waiting, before | 2,200, late | 1,900, late | 1,600, late |
+| Each sends without waiting, now | 2,500, late | 2,400, late | 3,200, late |
+
+So the work that gets done no longer falls. But a gateway refuses no Redis command for its own lack of time. A client that never waits fills its socket, and its replies are late until that backlog has been worked off. To refuse in the gateway's router would save little, since most of such a command's cost is its place in the connection's flow, which comes first.
 
 ## Not built
 

@@ -14,8 +14,8 @@ Status: fixed.
 - A client that a full gateway turned away cost it a handshake at each dial. A client that lost a gateway also dialled all the others, for a layout.
 - Each `ReviseAfresh` had a goroutine and a call to a node, which no hang-up ended. A review of the code found that one.
 
-**The fix.** A gateway [works in rounds, and refuses what a round cannot take](../gateway-overload.md). Each change is encoded once, a full gateway refuses before the handshake, and the questions for a fresh layout share one call.
+**The fix.** A gateway [works in rounds, and refuses what a round cannot take](../gateway-overload.md). Each change is encoded once, a Go client takes only an outline of the layout, a full gateway refuses before the handshake, and the questions for a fresh layout share one call.
 
-**The tests.** `rounds_test.go` and `full_test.go` in `internal/server/gateway`, `busy_test.go` in `internal/net/route`, and `history_test.go` in `internal/net/layouts`.
+**The tests.** `rounds_test.go`, `outline_test.go` and `full_test.go` in `internal/server/gateway`, `busy_test.go` in `internal/net/route`, and `history_test.go` in `internal/net/layouts`.
 
 **What it cost.** On a busy gateway an answer waits for the end of its round, and a read is hedged later. A server keeps an encoded layout for 5 s. A Go client of an earlier release that dials a full gateway under TLS now tries until its timeout, and reports that too many clients are connecting.

@@ -3,6 +3,7 @@ package layouts
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,22 +12,16 @@ import (
 )
 
 // Outline is all that a client behind a gateway needs of a layout. It names no node, so it
-// takes a few kilobytes where the layout of 3,000 nodes takes 590.
+// takes 12 KB where the layout of 3,000 nodes takes 590.
 type Outline struct {
 	Cluster       shard.ClusterID     `json:"cluster"`
 	Version       shard.LayoutVersion `json:"version"`
 	Levels        shard.Levels        `json:"levels"`
 	RegionHomes   shard.Homes         `json:"region_homes,omitempty"`
 	ProposedHomes shard.Homes         `json:"proposed_homes,omitempty"`
-	Runs          []Run               `json:"runs"` // In the order of the shards.
+	Groups        []placement.GroupID `json:"groups"` // By shard.
 	// Rounds has, by group, the longest way from the gateway to a planned primary, on to its farthest secondary and back.
 	Rounds []time.Duration `json:"rounds"`
-}
-
-// Run is some consecutive shards of one group.
-type Run struct {
-	Group  placement.GroupID `json:"g"`
-	Shards int               `json:"n"`
 }
 
 // OutlineOf returns a layout's outline for a gateway in a region.
@@ -35,11 +30,8 @@ func OutlineOf(l *placement.Layout, region shard.Region) *Outline {
 		Cluster: l.Cluster, Version: l.Version, Levels: l.Levels, RegionHomes: l.RegionHomes, ProposedHomes: l.ProposedHomes,
 		Rounds: make([]time.Duration, len(l.Groups)),
 	}
-	for id, home := range l.Homes {
-		if id == 0 || home.Group != l.Homes[id-1].Group {
-			o.Runs = append(o.Runs, Run{Group: home.Group})
-		}
-		o.Runs[len(o.Runs)-1].Shards++
+	for _, home := range l.Homes {
+		o.Groups = append(o.Groups, home.Group)
 		for _, member := range home.Members {
 			primary := l.RegionOf(home.Members[0])
 			round := l.Distances.Between(region, primary) + l.Distances.Between(primary, l.RegionOf(member))
@@ -51,18 +43,15 @@ func OutlineOf(l *placement.Layout, region shard.Region) *Outline {
 
 // ParseOutline reads an answer to wire.Outline that is not empty.
 func ParseOutline(document []byte) (*Outline, error) {
-	o, left := new(Outline), shard.MaxShards
+	o := new(Outline)
 	if err := json.Unmarshal(document, o); err != nil {
 		return nil, err
 	}
-	for _, run := range o.Runs {
-		if run.Shards < 1 || run.Shards > left || run.Group < 0 || int(run.Group) >= len(o.Rounds) {
-			return nil, errors.New("its shards do not fit its groups")
-		}
-		left -= run.Shards
+	if len(o.Groups) < 1 || len(o.Groups) > shard.MaxShards {
+		return nil, fmt.Errorf("it has %d shards", len(o.Groups))
 	}
-	if len(o.Runs) == 0 {
-		return nil, errors.New("it has no shards")
+	if slices.Min(o.Groups) < 0 || int(slices.Max(o.Groups)) >= len(o.Rounds) {
+		return nil, errors.New("a shard is in no group")
 	}
 	return o, o.RegionHomes.Check()
 }
@@ -71,8 +60,9 @@ func ParseOutline(document []byte) (*Outline, error) {
 func (o *Outline) Layout() *placement.Layout {
 	l := &placement.Layout{Cluster: o.Cluster, Version: o.Version, Groups: make([]placement.Group, len(o.Rounds))}
 	l.Levels, l.RegionHomes, l.ProposedHomes = o.Levels, o.RegionHomes, o.ProposedHomes
-	for _, run := range o.Runs {
-		l.Homes = append(l.Homes, slices.Repeat([]placement.Home{{Group: run.Group}}, run.Shards)...)
+	l.Homes = make([]placement.Home, len(o.Groups))
+	for id, group := range o.Groups {
+		l.Homes[id].Group = group
 	}
 	return l
 }

@@ -35,9 +35,9 @@ func TestAnOutlineKeepsTheGroupsHomesAndRounds(t *testing.T) {
 }
 
 func TestUnusableOutlinesAreRefused(t *testing.T) {
-	for _, runs := range []string{``, `{"n":0}`, `{"g":1,"n":1}`, `{"g":-1,"n":1}`, `{"n":1000000000}`} {
-		if _, err := ParseOutline([]byte(`{"rounds":[0],"runs":[` + runs + `]}`)); err == nil {
-			t.Errorf("accepted the runs %s", runs)
+	for _, groups := range []string{"", "0,1", "-1"} {
+		if _, err := ParseOutline([]byte(`{"rounds":[0],"groups":[` + groups + `]}`)); err == nil {
+			t.Errorf("accepted the groups [%s]", groups)
 		}
 	}
 }

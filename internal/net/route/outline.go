@@ -14,7 +14,7 @@ import (
 // changes. It takes the whole layout for good once a caller needs a node, or a gateway is too old to give outlines.
 
 // outlineEvery is how often a router in use asks for a newer outline. Homes and Level ask for themselves, and all else in it only saves work.
-const outlineEvery = 10 * time.Second
+const outlineEvery = 30 * time.Second
 
 var noOutlines = wire.Refuse(wire.Invalid, "the gateway is too old to give an outline of the layout")
 

@@ -20,7 +20,7 @@ func TestAThinClientTakesTheNodesOnlyOnceItNeedsOne(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer router.Close()
-	expectServed(t, router, healthy)
+	expectServed(t, router)
 	eventually(t, "the client had the homes", func() bool {
 		homes, failed := router.Homes(ctx, "", route.Plan{})
 		return failed == nil && len(homes) > 0
@@ -36,7 +36,7 @@ func TestAThinClientTakesTheNodesOnlyOnceItNeedsOne(t *testing.T) {
 			t.Errorf("a read at %s got %v", node, result.Err)
 		}
 	}
-	expectServed(t, router, healthy)
+	expectServed(t, router)
 	if nodes := dialGo(t, addr, cascade.Options{}).Nodes(); len(nodes) != len(cluster.Nodes) {
 		t.Errorf("a new client lists the nodes %v", nodes)
 	}

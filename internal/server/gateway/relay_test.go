@@ -92,10 +92,10 @@ func request(verb wire.Verb, id shard.ID) *wire.Request {
 	}
 }
 
-func expectServed(t *testing.T, router *route.Router, id shard.ID) {
+func expectServed(t *testing.T, router *route.Router) {
 	t.Helper()
 	for _, verb := range []wire.Verb{wire.Get, wire.Change} {
-		if result := router.Do(t.Context(), request(verb, id), route.Plan{}); result.Err != nil {
+		if result := router.Do(t.Context(), request(verb, healthy), route.Plan{}); result.Err != nil {
 			t.Errorf("verb %d got %v", verb, result.Err)
 		}
 	}
@@ -108,7 +108,7 @@ func TestWatchesTakeNoRoomFromReadsAndWrites(t *testing.T) {
 	for range wire.MaxClientFeeds {
 		router.Submit(request(wire.Follow, troubled), route.Plan{Timeout: time.Minute}, unheeded)
 	}
-	expectServed(t, router, healthy)
+	expectServed(t, router)
 }
 
 func TestADeadShardTakesNoRoomFromOthers(t *testing.T) {
@@ -118,7 +118,7 @@ func TestADeadShardTakesNoRoomFromOthers(t *testing.T) {
 			for range 20_000 {
 				router.Submit(request(verb, troubled), route.Plan{Timeout: time.Minute}, unheeded)
 			}
-			expectServed(t, router, healthy)
+			expectServed(t, router)
 		})
 	}
 }
