@@ -30,13 +30,14 @@ With a third of a core and 700 clients, in reads a second that were served in ti
 | The steps above | | 7,900 | 9,500 | 10,000 | | 9,200 | All after 2 s |
 | Also cheaper counting of refusals, with clients that have no window | 4,900 | 7,500 | 9,300 | 9,900 | 9,800 | | All within 4 s |
 | And clients that shed by a window | | 7,800 | 9,200 | 8,400 | | 9,700 | All after 2 s |
+| And a second of tolerance, and outlines | 5,000 | 7,700 | 9,500 | 8,000 | 9,400 | | All after 2 s |
 
-With the window, the gateway's mean answer took 0.4 s in place of 0.6 to 0.7 s, and the clients took half of the processor time.
+The last row was offered 32,000 and not 30,000. With the window, the gateway's mean answer took 0.4 s in place of 0.6 to 0.7 s, and the clients took half of the processor time.
 
 ## The design
 
 - **Rounds** (`gateway/rounds.go`). A client's turn takes all that it has sent, and answers leave once the clients that waited have had theirs. So a busier gateway spends fewer system calls on a request, which raised its capacity by half or more. An idle one has rounds of one turn, and no delay.
-- **Refusing.** In the second round in a row that has passed 100 ms, each further turn passes on one request and refuses the rest. One long round may be a pause. One request always passes, or a gateway with more clients than fit in a round would refuse everything for good.
+- **Refusing.** Once a round has passed 100 ms, each further turn passes on one request and refuses the rest, if long rounds have already taken a second. The first rule was two long rounds in a row. That shed 2% for some seconds after a step to half of the capacity, while the gateway shook hands with more followers. One request always passes, or a gateway with more clients than fit in a round would refuse everything for good.
 - **The client's window** (`route/gatewaywindow.go`). A refused client bounds what it has in flight to that gateway. The gates could not do that, since each has one shard and allows at least 64 calls.
 - **The router's own delay** (`route/busy.go`) is the time from waking a connection's writer to packing its frame. It puts a first hedge off by at most 0.77 s.
 - **A full gateway** answers a Go client's first message with an alert of TLS. A refusal in plain text was rejected, because earlier clients would have blamed their credentials. They take the alert for "too many clients are connecting at once".

@@ -169,8 +169,8 @@
 //     together.
 //   - Client, when a gateway has refused it for its own overload in the last 2 s: it bounds its calls in flight there,
 //     so that about one in nine is refused, and sheds the rest. An answer within 50 ms ends that.
-//   - Gateway, when two rounds of its Go clients' turns in a row have taken over 100 ms: each further turn of that
-//     round passes on one request, and its others are shed.
+//   - Gateway, when rounds of its Go clients' turns have taken over 100 ms each for a second: once a round has taken that
+//     long, each further turn passes on one request, and its others are shed.
 //   - Gateway, when a Go client has as many reads of one shard in flight, or as many writes, as are left of its 16,384
 //     places: further ones of that shard are shed. So one shard can take 8,192, and shards that are down always leave
 //     room for the others.

@@ -19,6 +19,10 @@ const (
 	// longRound is how long a round may serve everything. A request waits for up to three rounds,
 	// which must stay under the half second after which a client turns to another gateway.
 	longRound = 100 * time.Millisecond
+	// A burst is served late and not refused, until long rounds have taken toleratedStrain. One
+	// round counts for at most maxStrainOfRound, since it may have been a pause.
+	toleratedStrain  = time.Second
+	maxStrainOfRound = toleratedStrain * 3 / 4
 	// yieldEvery is long enough for the turns to fill frames to the nodes.
 	yieldEvery = 2 * time.Millisecond
 	// leastTurns at once keep one large frame from holding up the other clients.
@@ -32,7 +36,7 @@ type rounds struct {
 	waiting atomic.Int32  // For a turn.
 	began   atomic.Int64  // The shard.Instant of the open round, or zero.
 	yielded atomic.Int64  // The shard.Instant at which a turn last did.
-	wasLong atomic.Bool   // The last round took over longRound.
+	rested  atomic.Int64  // The shard.Instant at which the strain will have worn off.
 	queued  func()        // The method value of queueEnd.
 }
 
@@ -87,15 +91,31 @@ func (r *rounds) queueEnd() {
 }
 
 func (r *rounds) end() {
-	r.wasLong.Store(r.overdue(clock.Now()))
+	now := clock.Now()
+	if took := r.age(now); took > longRound {
+		began := now.Add(-took)
+		r.rested.Store(int64(now.Add(min(r.strain(began)+min(took, maxStrainOfRound), 2*toleratedStrain))))
+	}
 	r.began.Store(0)
 	r.finish()
 }
 
-func (r *rounds) overdue(now shard.Instant) bool {
+// age returns how long the open round has lasted, or zero.
+func (r *rounds) age(now shard.Instant) time.Duration {
 	began := shard.Instant(r.began.Load())
-	return began != 0 && now.Sub(began) > longRound
+	if began == 0 {
+		return 0
+	}
+	return now.Sub(began)
 }
 
-// overloaded reports that the open round has used up its time. One long round alone may be a pause, which is no reason to refuse.
-func (r *rounds) overloaded(now shard.Instant) bool { return r.wasLong.Load() && r.overdue(now) }
+// strain is the time that long rounds have taken before a moment, less the time since and between them.
+func (r *rounds) strain(at shard.Instant) time.Duration {
+	return max(0, shard.Instant(r.rested.Load()).Sub(at))
+}
+
+// overloaded reports that the open round has used up its time, and that this is no passing burst.
+func (r *rounds) overloaded(now shard.Instant) bool {
+	age := r.age(now)
+	return age > longRound && r.strain(now.Add(-age))+min(age, maxStrainOfRound) > toleratedStrain
+}

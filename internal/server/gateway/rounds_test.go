@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/net/link"
 	"github.com/cascade-kv/cascade/internal/net/route"
@@ -57,14 +58,18 @@ func nextAnswers(t *testing.T, conn *link.Conn) (answers []wire.Response) {
 	return answers
 }
 
-func (r *rounds) makeOverdue() { r.began.Store(int64(clock.Now().Add(-2 * longRound))) }
+// lengthen opens a round that has lasted for some time, as if the last one had ended just before it.
+func (r *rounds) lengthen(age time.Duration) {
+	r.began.Store(int64(clock.Now().Add(-age)))
+	r.rested.Add(-int64(age))
+}
 
-func TestOnlyTheSecondLongRoundRefuses(t *testing.T) {
+func TestAPauseRefusesNothingAndALastingOverloadDoes(t *testing.T) {
 	c, client := strandedClient(t)
 	rounds := c.answers.rounds
 	// The first read of a turn goes on, and so does a feed. The gateway answers Revise itself.
 	for _, want := range [][]wire.CallID{nil, {2, 4}} {
-		rounds.makeOverdue()
+		rounds.lengthen(time.Minute)
 		if err := c.takeTurn(frameOf(wire.Get, wire.Get, wire.Listen, wire.Get, wire.Revise)); err != nil {
 			t.Fatal(err)
 		}
@@ -81,9 +86,13 @@ func TestOnlyTheSecondLongRoundRefuses(t *testing.T) {
 			t.Errorf("refused the calls %v, want %v", refused, want)
 		}
 	}
-	rounds.end() // No round was open, so it was short.
-	if rounds.makeOverdue(); rounds.overloaded(clock.Now()) {
-		t.Error("the gateway is still overloaded after a short round")
+	if rounds.overloaded(clock.Now()) {
+		t.Error("the gateway refuses with no round open")
+	}
+	rounds.lengthen(time.Minute)
+	rounds.rested.Add(-int64(2 * toleratedStrain))
+	if rounds.overloaded(clock.Now()) {
+		t.Error("the gateway still refuses after a rest")
 	}
 }
 
