@@ -3,6 +3,7 @@
 Status: fixed.
 
 The tester of limits found it. In a database of 150,000 keys, of which 500 expired each second, the usual script that deletes by a pattern failed 8 times of 10, and held up the database's writes for 3 s.
+Another tester met the same with one `DEL` of 10,000 expiring keys, which now takes 0.1 s.
 
 A write that had found a key due logged the delete, and was evaluated again. A listing takes long enough for another key to fall due.
 

@@ -140,30 +140,63 @@ func (p *pin) treeOf(collection shard.ElementKey) elementTree {
 	return p.active.treeOf(collection)
 }
 
-// scanPinned is scanPage under the view's pin.
+// scanPinned is scanPage under the view's pin. It reads the files first, and asks the tables only about the range that
+// their page covers. The tables' next rows may lie far ahead, and every page would gather those again.
 func (v *View) scanPinned(key []byte, sc *scanner) error {
 	v.sh.mu.RLock()
 	p, h := v.pin, v.pin.hiderOf(key)
-	erased := v.gatherPinned(sc)
+	erased := p.treeOf(sc.tag).erased
 	v.sh.mu.RUnlock()
+	sc.overlay = v.overlay[:0]
 	files, err := v.store.openRange(&shardState{pinned: p.files}, sc)
 	if err != nil {
 		return err
 	}
-	erased = erased || sc.gatherLive(p.frozen, &h)
-	if slices.SortFunc(sc.overlay, func(a, b shard.Row) int { return sc.compare(a.Key, b.Key) }); !erased {
-		err = sc.offerUnhidden(files, &h)
-	}
-	if sc.finish(); sc.arena.Outgrown() {
-		err = cmp.Or(err, ErrOutgrown)
+	stored := *sc
+	stored.rows, stored.overlay = v.stored[:0], nil
+	if _, erasedBelow := p.frozen.findTag(sc.tag); !erased && !erasedBelow {
+		err = stored.offerAll(files)
 	}
 	err = files.finish(err)
+	v.stored = stored.rows
+	if stored.full && len(v.stored) > 0 {
+		sc.cutAfter(v.stored[len(v.stored)-1].Key)
+	}
+	v.sh.mu.RLock()
+	v.gatherPinned(sc)
+	v.gatherUnhidden(sc, &h)
+	v.sh.mu.RUnlock()
+	if !erased {
+		sc.gatherLive(p.frozen, &h)
+	}
+	slices.SortFunc(sc.overlay, func(a, b shard.Row) int { return sc.compare(a.Key, b.Key) })
+	v.overlay = sc.overlay
+	sc.finish()
+	clear(v.overlay)
+	if sc.arena.Outgrown() {
+		err = cmp.Or(err, ErrOutgrown)
+	}
 	return cmp.Or(sc.effort.end(), err)
 }
 
-// gatherPinned is gatherLive for the active table as it was. Rows that were written since may be many, and every page would
-// pass all that lie ahead. So the page's range is cut short once it has passed some.
-func (v *View) gatherPinned(sc *scanner) (erased bool) {
+// gatherUnhidden adds those of the files' rows that are in the range, and that no table decides. The caller holds sh.mu.
+func (v *View) gatherUnhidden(sc *scanner, h *hider) {
+	for _, row := range v.stored {
+		if sc.cut != nil && sc.compare(row.Key, sc.cut) > 0 {
+			break
+		}
+		if h.inFrozen(row.Key) || h.active != nil && h.find(row.Key) != 0 {
+			sc.gathered++
+		} else {
+			sc.overlay = append(sc.overlay, row)
+		}
+	}
+	clear(v.stored)
+}
+
+// gatherPinned is gatherLive for the active table as it was. Rows that were written since may be many,
+// so the page's range is cut short once it has passed some.
+func (v *View) gatherPinned(sc *scanner) {
 	p, t, tree := v.pin, v.pin.active, v.pin.treeOf(sc.tag)
 	live, room := sc.scanRange, sc.room
 	live.liveOnly = true
@@ -175,13 +208,12 @@ func (v *View) gatherPinned(sc *scanner) (erased bool) {
 			if sc.gathered >= mostNewer {
 				sc.cutAfter(bytes.Clone(row.Key))
 			}
-			return sc.cut == nil
+			return sc.gathered < mostNewer
 		}
 		sc.overlay = append(sc.overlay, sc.arena.keepRow(row))
 		return room.spend(&row)
 	})
 	sc.gatherLive(p.replaced, nil)
-	return tree.erased
 }
 
 // cutAfter makes a key the last of the range.

@@ -30,7 +30,9 @@ type View struct {
 	lists    []*keyList
 
 	page []shard.Row
-	key  []byte
+	// These are memory for scanPinned.
+	stored, overlay []shard.Row
+	key             []byte
 }
 
 // errMoved ends the try that has no pin.
