@@ -14,11 +14,13 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/lab/respclient"
 )
 
-func TestRepliesThatGrowKeepAGatewayWithinMemory(t *testing.T) {
-	const clients, keys, valueBytes, pipeline = 2000, 64, 100_000, 64
+// growReplies has a gateway's crowd, which has read short values so far, ask for long ones.
+func growReplies(t *testing.T, valueBytes int) *audience {
+	const clients, keys, pipeline = 2000, 64, 64
 	a := &audience{rig: start(t, devcluster.Options{Nodes: 4, Shards: 8, Memory: slowMemory, GatewaysPerRegion: 1})}
 	g := a.Gateways[0]
 	g.Argv = append(g.Argv, "--memory", fmt.Sprint(slowMemory), "--max-clients", fmt.Sprint(2*clients))
@@ -49,10 +51,26 @@ func TestRepliesThatGrowKeepAGatewayWithinMemory(t *testing.T) {
 		_, err := conn.Write(gets)
 		a.must(err)
 	}
+	return a
+}
 
+func TestRepliesThatGrowKeepAGatewayWithinMemory(t *testing.T) {
+	a := growReplies(t, 100_000)
 	time.Sleep(5 * time.Second) // No event marks the peak.
-	if most := a.mostResident(g.Process); most > slowMemory {
+	if most := a.mostResident(a.Gateways[0].Process); most > slowMemory {
 		t.Errorf("the gateway had %d MiB resident, which is over --memory", most>>20)
+	}
+}
+
+func TestRepliesThatGrowDelayNoOtherClient(t *testing.T) {
+	bug := knownbug.Sometimes(t, "growing-replies-delay-other-clients", "another client")
+	a := growReplies(t, 1_000_000)
+	other := redis.NewClient(&redis.Options{Addr: a.Gateways[0].RESP, MaxRetries: -1, DialTimeout: time.Minute, ReadTimeout: time.Minute})
+	defer other.Close()
+	began := time.Now()
+	err := other.Exists(t.Context(), "absent").Err()
+	if waited := time.Since(began); err != nil || waited > time.Second {
+		bug.Errorf("another client waited %v, and got the error %v", waited, err)
 	}
 }
 
