@@ -13,3 +13,5 @@ Status: fixed.
 **Test.** `TestACallerBelowTheOldestLevelIsRefused` and `TestAStoppedClusterOfAnEarlierReleaseStartsWhole`.
 
 **Cost.** Those programs must be replaced before the upgrade. f1b2a065 refuses a new archive too.
+
+**What else it ends.** No node serves below level 5 any more. So a shard can no longer get two primaries from [a restored control member](../tentative-configs.md) while the level is held at 4. The control members keep their rules for a store at level 4, since they must raise a stopped cluster from there.
