@@ -42,7 +42,7 @@
 // client also gets the code 7d, in the form of a refusal, while a long query is getting
 // on. Its answer is then still to come.
 //
-// HandOver and Depart come only from nodes of 6e8a7280, with the admin token, and are answered at once with nothing.
+// The verbs 48 and 49 are retired.
 //
 // # Times
 //

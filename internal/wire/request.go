@@ -165,7 +165,7 @@ func (r *Request) walk(c *codec) {
 		c.bytes(&r.Range.From)
 		number(c, &r.Range.Limit)
 		c.flag(&r.Range.Reverse)
-	case Follow, Depart:
+	case Follow:
 		c.bytes(&r.Tag)
 	case Change:
 		c.write(&r.Write)
@@ -175,7 +175,7 @@ func (r *Request) walk(c *codec) {
 		c.interest(detail(c, &r.Interest))
 	case ListenWidely, ListenChanges:
 		c.wideInterest(detail(c, &r.Interest))
-	case Measure, HandOver:
+	case Measure:
 		number(c, &r.Since)
 	case Revise, ReviseAfresh, Outline, OutlineAfresh:
 		number(c, &r.Version)

@@ -176,9 +176,7 @@ func (r *Response) walk(c *codec) {
 		c.ages(r)
 	case List:
 		c.listed(r)
-	case HandOver:
-		number(c, &r.Count)
-	case Renew, AgreedTime, Depart:
+	case Renew, AgreedTime:
 	case Time:
 		number(c, &r.Clock)
 	case Grant, GrantRate:

@@ -40,7 +40,7 @@ func (r *Rights) Denial(req *wire.Request) *wire.Refusal {
 	switch req.Verb {
 	case wire.Change:
 		least = ReadWrite
-	case wire.Renew, wire.AdoptHomes, wire.WeighGroup, wire.HandOver, wire.Depart:
+	case wire.Renew, wire.AdoptHomes, wire.WeighGroup:
 		least = Admin
 	case wire.Follow:
 		return r.feedDenial(req)

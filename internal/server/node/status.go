@@ -26,7 +26,6 @@ func (n *node) describe(req *wire.Request, awaitTurn func()) *wire.Response {
 	switch req.Verb {
 	case wire.Locate:
 		out.Config = n.config(req.Shard)
-	case wire.HandOver, wire.Depart: // Nothing is left to wait for.
 	case wire.Reach:
 		n.reach(req.Shard, out)
 	case wire.Time:
