@@ -45,7 +45,7 @@ func (n *nemesis) usePipelines() {
 // tryCaches ends with only two members, which serve reads and confirm no write.
 func (n *nemesis) tryCaches() {
 	n.judgeTrials(n.recorder.TryCaches(n.ctx))
-	n.sleep(shard.MaxAge) // So that the outage is the smaller part of the run.
+	n.sleep(2 * shard.MaxAge) // A shard still writes on two disks until four hosts have served together for some seconds.
 	down := processes(n.others(n.members[:2]...))
 	defer n.begin("kill all nodes but %s and %s", n.name(n.members[0]), n.name(n.members[1]))()
 	defer n.unclaim("only two nodes run")()
