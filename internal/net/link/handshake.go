@@ -85,6 +85,8 @@ type Welcome struct {
 	Machine shard.MachineID    `json:"machine,omitempty"` // So that a client can tell whether it shares the node's clocks.
 	Level   shard.Level        `json:"level,omitempty"`   // The newest that the node supports.
 	Within  *shard.Confinement `json:"within,omitempty"`  // That of the client's token.
+	// OnlyReads says that the client's token is read-only.
+	OnlyReads bool `json:"only_reads,omitempty"`
 	// Outlines says that a gateway answers wire.Outline.
 	Outlines bool `json:"outlines,omitempty"`
 

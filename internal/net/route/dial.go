@@ -47,6 +47,7 @@ func Dial(ctx context.Context, seeds []string, opts Options) (*Router, error) {
 	r := New(found.Layout, opts)
 	r.seeds, r.reach, r.nextRefresh = slices.Clone(seeds), found.Took, r.now()
 	r.within, r.thin.rounds = found.From.Within, found.Rounds
+	r.onlyReads = found.From.OnlyReads
 	if found.From.FromGateway() {
 		r.useGateways(seeds)
 	}
@@ -55,6 +56,9 @@ func Dial(ctx context.Context, seeds []string, opts Options) (*Router, error) {
 
 // Within returns the confinement of the token with which Dial was answered, or nil.
 func (r *Router) Within() *shard.Confinement { return r.within }
+
+// OnlyReads reports that a node has answered Dial, and has called its token read-only.
+func (r *Router) OnlyReads() bool { return r.onlyReads }
 
 // KeyIn returns some key of a shard that the router's token may read.
 func (r *Router) KeyIn(id shard.ID) []byte {

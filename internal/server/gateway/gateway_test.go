@@ -215,6 +215,9 @@ func TestCredentialsAreLentOnlyOnLoopback(t *testing.T) {
 	}
 	expect("a borrower of the read-write token", lend(cluster.ClientCredentials()), "<nil>", "<nil>")
 	expect("a borrower of the read-only token", lend(readOnly), "<nil>", "NOPERM")
+	if got, err := connect(t, lend(readOnly)).Eval(ctx, "return redis.call('get',KEYS[1])", []string{"k"}).Result(); got != "v" {
+		t.Errorf("its reading script got %v, %v", got, err)
+	}
 
 	own := func(dir string) redis.Options {
 		token, _ := os.ReadFile(filepath.Join(dir, auth.TokenFile))
