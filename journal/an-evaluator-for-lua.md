@@ -22,7 +22,7 @@ Numbers stay in interfaces, which allocates 8 bytes for most results. That kept 
 
 | | gopher-lua and the rewrite, at 2f3720f8 | The evaluator |
 |---|---|---|
-| Random programs that differ from Valkey 9.1 | 923 of 2,000. Of those, 48 had nothing to do with the words of errors, holes, `arg` or the lexer. | None of 4,000, which CI runs |
+| Random programs that differ from Valkey 9.1 | 923 of 2,000. Of those, 48 had nothing to do with the words of errors, holes, `arg` or the lexer. | None of 1,002,000. In 128, an error named another variable. |
 | What runs share | A pooled machine, whose tables only our operators kept from change | Trees and frozen tables. One file writes to tables, and each way in checks. |
 | Lines of ours, without tests | 4,356 | 6,109 |
 | Lines of the library's compiler, machine and tables | 8,356 | None |
@@ -64,4 +64,5 @@ Four differences were left, and the grammar avoids them:
 - It wraps a count beyond 32 bits.
 - cjson words the error of `[1-2]` otherwise.
 
-A second test damages such programs, and compares the errors of the two parsers, word for word.
+A second test damages such programs, and compares the errors of the two parsers, word for word. They agreed on 200,000. CI runs 4,000 of each kind.
+The fuzzer of the language ran 4.2 million sources, and that with the libraries 600,000, and neither found anything.
