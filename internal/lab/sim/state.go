@@ -92,6 +92,11 @@ func (s diskState) Expired(id shard.ID, now shard.WallTime, limit int) ([]shard.
 	return due[:min(len(due), limit)], nil
 }
 
+func (s diskState) MayBeDue(id shard.ID, key []byte, now shard.WallTime) bool {
+	row := s.states[id].rows[string(key)]
+	return row.Due(now)
+}
+
 func (s diskState) NextExpiry(id shard.ID) (next shard.WallTime) {
 	for _, row := range s.states[id].rows {
 		if row.ExpiresAt != 0 && (next == 0 || row.ExpiresAt < next) {

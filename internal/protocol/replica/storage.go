@@ -87,6 +87,8 @@ type State interface {
 	Expired(id shard.ID, now shard.WallTime, limit int) ([]shard.Row, error)
 	// NextExpiry returns a time before which Expired need not be called, or zero if no row has a lifetime.
 	NextExpiry(id shard.ID) shard.WallTime
+	// MayBeDue reports false only if a row at Applied does not expire at or before now. It waits for no disk.
+	MayBeDue(id shard.ID, key []byte, now shard.WallTime) bool
 	// Rebase starts a new generation. It applies the entries of tail, which follow Applied, with the versions
 	// that shard.KeptVersion gives, and renames the applied point. That is durable, and a crash leaves all of it or none.
 	Rebase(id shard.ID, tail []shard.Entry, origin shard.Point) error

@@ -23,6 +23,7 @@
 //   - If only the lifetime of a string of over 1 KiB changes, the entry has the new deadline and no value. A copy
 //     applies that without its disk.
 //   - Expiry is a logged delete. A write that finds a key past its deadline logs that delete first, and is not evaluated again.
+//     So does a put, which otherwise looks at no row (overwritten.go).
 //   - No entry passes wire.MaxEntryBytes, so every reader of the log can be sent it.
 //   - A panic in an evaluation fails that write, and raises an alarm. One in applying an entry ends the node.
 //   - A write that fails, or changes nothing, is a read. It has no entry, and its answer waits for a round.

@@ -56,6 +56,7 @@ func (t *Term) settle(r *request) (waiter, *wire.Refusal) {
 			e, done = &done.evaluation, nil
 		case r.place == inStep:
 			e = t.evaluateInStep(r)
+			e.findOverwritten(t.duePlacesOf(e))
 		default:
 			return waiter{}, nil
 		}

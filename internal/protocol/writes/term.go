@@ -35,10 +35,11 @@ type Term struct {
 	index  *Index
 	leader Leader
 
-	beganAt   shard.Instant
-	unapplied unappliedIDs
-	overlay   command.Overlay // Of the entries that are not yet applied.
-	deletions *command.Term
+	beganAt      shard.Instant
+	unapplied    unappliedIDs
+	overlay      command.Overlay // Of the entries that are not yet applied.
+	deletions    *command.Term
+	nextDeadline nextDeadline
 	// The shard's clock read timeBase at timeBaseAt.
 	timeBase   shard.LogTime
 	timeBaseAt shard.Instant
@@ -53,7 +54,8 @@ func (x *Index) Lead(leader Leader) *Term {
 	t := &Term{
 		node: x.node, host: host, copy: c, index: x, leader: leader,
 		beganAt: host.Now, timeBaseAt: host.Awake(),
-		deletions: x.node.deletions.Begin(c.Last().Position),
+		deletions:    x.node.deletions.Begin(c.Last().Position),
+		nextDeadline: nextDeadline{briefAt: c.Last().Position},
 	}
 	_, t.timeBase = host.State.Applied(c.ID)
 	for _, e := range c.After(c.Applied()) {
@@ -90,6 +92,7 @@ func (t *Term) Append(d shard.Draft) (_ shard.Entry, logged bool) {
 	}
 	t.copy.Append(e)
 	t.deletions.Note(d.Effects, e.Position)
+	t.nextDeadline.note(d.Effects, e.Position, agreed.Latest)
 	return e, true
 }
 

@@ -44,7 +44,7 @@ func (t *Term) startWork(r *request) {
 	} else if !r.fetched {
 		task.Keys, r.fetched = KeysLookedUp(r.write), true
 	}
-	fetch := t.host.Fetch
+	fetch, places := t.host.Fetch, t.duePlacesOf(&k.evaluation)
 	task.Run = func() {
 		switch {
 		case k.cancelled.Load():
@@ -53,6 +53,7 @@ func (t *Term) startWork(r *request) {
 		default:
 			k.runFetching(w.Ops, fetch)
 		}
+		k.findOverwritten(places)
 	}
 	task.Done = func() {
 		k.finished, t.node.workDone = true, true

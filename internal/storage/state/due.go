@@ -49,6 +49,20 @@ func (sh *shardState) dueOnDisk(now shard.WallTime, limit int, found *keySet) (w
 	return wanted
 }
 
+// MayBeDue reports false only if a key does not expire at or before now. It touches only memory, and is
+// exact but for stale rows of the index, unless the scouts have fallen behind.
+func (s *Store) MayBeDue(id shard.ID, key []byte, now shard.WallTime) bool {
+	sh, name, rank := s.shard(id), string(key), expiryRank(now)
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	for _, t := range [...]*table{sh.active, sh.frozen} {
+		if row, decided := t.decides(name); decided {
+			return row.Due(now)
+		}
+	}
+	return sh.expiryFloor.rank <= rank || slices.ContainsFunc(sh.scouted, func(e *scouted) bool { return e.rank <= rank && e.key == name })
+}
+
 func (sh *shardState) written(key string) bool {
 	_, inActive := sh.active.decides(key)
 	_, inFrozen := sh.frozen.decides(key)
