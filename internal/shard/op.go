@@ -90,6 +90,9 @@ const (
 	// LoneScript marks a script that is all of its caller's write. Should it share an entry with others, and that
 	// not be short, the write fails with EffectsTooLarge. Its sender then tries again in parts, so nobody waits for it.
 	LoneScript
+	// ForwardsMessages marks a script whose sender publishes its messages for other shards: see command.CutMessages.
+	// A primary of an earlier release takes no note of it, and refuses those messages.
+	ForwardsMessages
 )
 
 // SetApart marks the first OpCommand among the ops of one caller's write, which is to share an entry with others. The changes

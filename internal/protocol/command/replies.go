@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -11,9 +12,16 @@ import (
 // This file has the ops that have replies, and makes an evaluation a Store.
 
 func (e *evaluation) command(op *shard.Op) (int64, shard.Failure) {
-	switch reply, _ := e.runner.Change(e, op.Key, op.Value); {
+	e.runner.forwarding = forwarding{wanted: op.Number&shard.ForwardsMessages != 0}
+	reply, _ := e.runner.Change(e, op.Key, op.Value)
+	messages := e.runner.forwarding.messages
+	e.runner.forwarding = forwarding{}
+	switch {
 	case e.runner.Stopped():
 		return 0, shard.EffectsTooLarge
+	case messages != nil && (op.Optional || reply[0] != '-'):
+		e.reply = slices.Concat(messages, reply)
+		return 0, shard.NoFailure
 	case reply[0] == ':':
 		n, _ := ParseInteger(reply[1 : len(reply)-len("\r\n")])
 		return n, shard.NoFailure

@@ -61,6 +61,7 @@ type Runner struct {
 	random rand.PCG
 	out    reply
 
+	forwarding forwarding
 	command    *Command
 	words      [][]byte
 	keys, args [][]byte

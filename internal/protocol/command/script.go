@@ -204,7 +204,9 @@ func (*Script) named(name []byte) *Command {
 func (s *Script) Call(words [][]byte, dialect shard.Dialect) []byte {
 	var reply []byte
 	call, bad := s.admit(words)
-	if bad == nil {
+	if bad == nil && s.forwards(call) {
+		reply, bad = s.forward(messageOf(call))
+	} else if bad == nil {
 		reply, bad = s.runner.Nest(call, dialect)
 	}
 	switch {
@@ -240,7 +242,7 @@ func (s *Script) admit(words [][]byte) (Call, *wire.Refusal) {
 		bad = s.confine(call)
 	}
 	for i := 0; bad == nil && i < len(call.Keys) && c.Keys != WholeDatabase && s.runner.spend(min(i, 1)); i++ {
-		bad = s.admitKey(c, call.Keys[i])
+		bad = s.admitKey(call, call.Keys[i])
 	}
 	if bad == nil && call.mayWriteTime() {
 		s.runner.Scripting.Guard.UseTime(false)
@@ -248,10 +250,10 @@ func (s *Script) admit(words [][]byte) (Call, *wire.Refusal) {
 	return call, bad
 }
 
-func (s *Script) admitKey(c *Command, key []byte) *wire.Refusal {
+func (s *Script) admitKey(c Call, key []byte) *wire.Refusal {
 	shards, home := s.runner.Scripting.Shards, key
 	if c.Has(namesChannel) {
-		home = shard.Message{Channel: key, Sharded: c.Name == "spublish"}.Home()
+		home = messageOf(c).Home()
 	}
 	switch {
 	case s.declares(home) && !shard.Reserved(key):
@@ -260,6 +262,7 @@ func (s *Script) admitKey(c *Command, key []byte) *wire.Refusal {
 		return wire.ErrKeySize(len(shard.NameOf(key)))
 	case shard.Reserved(key):
 		return wire.ErrReserved
+	case s.forwards(c):
 	case len(s.Keys) == 0 && s.database == 0 && shards > 1:
 		return invalid(withoutShard+" in which to find %.*q; pass its keys in KEYS", MaxQuotedBytes, key)
 	case shard.Of(home, shards) != shard.Of(s.home, shards) && s.database != 0:
@@ -288,19 +291,16 @@ func (s *Script) declares(key []byte) bool {
 
 // onlyInScripts has the commands that a server answers by itself when a client sends them.
 var onlyInScripts = []Command{
-	{"publish", 3, OneKey, shard.Level5, Writes | namesChannel, publish(false)},
-	{"spublish", 3, OneKey, shard.Level5, Writes | namesChannel, publish(true)},
+	{"publish", 3, OneKey, shard.Level5, Writes | namesChannel, planner(publish)},
+	{"spublish", 3, OneKey, shard.Level5, Writes | namesChannel, planner(publish)},
 	{"flushdb", -1, WholeDatabase, shard.Level5, Writes, inDatabase(flush)},
 	{"ping", -1, noKeys, shard.Level5, Reads, action(echo)},
 	{"echo", 2, noKeys, shard.Level5, Reads, action(echo)},
 }
 
 // publish replies 0, since a primary knows of no subscribers.
-func publish(sharded bool) planner {
-	return func(c Call) (Plan, *wire.Refusal) {
-		message := shard.Message{Channel: c.Keys[0], Sharded: sharded, Payload: c.Arguments[0]}
-		return Plan{Ops: []shard.Op{message.Op()}, Reply: func(o *Writer, _ Found) { o.Integer(0) }}, nil
-	}
+func publish(c Call) (Plan, *wire.Refusal) {
+	return Plan{Ops: []shard.Op{messageOf(c).Op()}, Reply: func(o *Writer, _ Found) { o.Integer(0) }}, nil
 }
 
 func echo(r *Runner) *wire.Refusal {

@@ -146,9 +146,10 @@ func newHub(b *backend, memory int64, verb wire.Verb) *pubsub.Hub {
 }
 
 // planPublish answers with this server's subscribers, as a node of a Redis Cluster does.
-func (k channelKind) planPublish(_ *conn, a args) (step, *wire.Refusal) {
+func (k channelKind) planPublish(c *conn, a args) (step, *wire.Refusal) {
 	op := shard.Message{Channel: a[1], Sharded: k == shardedChannels, Payload: a[2]}.Op()
-	return step{ops: []shard.Op{op}, reply: func(o *output, r *result) { o.Integer(int64(o.hub.Subscribers(k.channel(a[1]), r.position))) }}, nil
+	reply := func(o *output, r *result) { o.Integer(int64(o.hub.Subscribers(k.channel(a[1]), r.position))) }
+	return step{ops: []shard.Op{op}, reply: reply, forwardable: c.database != 0}, nil
 }
 
 // subscribe takes the commands of its name that follow it too, so that they share one round of proofs. Each still gets a reply of its own.

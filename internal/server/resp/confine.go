@@ -114,6 +114,9 @@ func (c *conn) spendQuota(p *ticket) bool {
 	writes := 0
 	for _, j := range p.jobs {
 		writes += command.KeysWritten(&shard.Write{Ops: j.step.ops, Repeat: j.id != shard.RequestID{}})
+		if j.transaction != nil {
+			writes += j.transaction.forwards
+		}
 	}
 	if writes == 0 {
 		return true

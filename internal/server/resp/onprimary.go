@@ -79,6 +79,7 @@ func (t *transaction) gatherScripts(shards int) {
 // job returns what runs the transaction. One that needs nothing but its write can share an entry like any other.
 func (t *transaction) job(b *backend) *job {
 	t.results = make([]result, len(t.steps))
+	t.setMessagesAside(b.shards)
 	t.gatherScripts(b.shards)
 	j := &job{kind: atomicSteps, shard: t.shard, transaction: t, step: step{reply: t.reply}}
 	t.findFetches()
@@ -91,7 +92,7 @@ func (t *transaction) job(b *backend) *job {
 	}
 	j.step.ops = t.primaryOps(reads)
 	fetchesFirst := t.credit != nil && !t.credit.positive()
-	if !fetchesFirst && len(t.watches)+len(t.lostMarks) == 0 && j.step.check(t.shard, b.shards) == nil {
+	if !fetchesFirst && t.forwards == 0 && len(t.watches)+len(t.lostMarks) == 0 && j.step.check(t.shard, b.shards) == nil {
 		j.kind = plainWrite
 		j.step.reply = func(o *output, r *result) {
 			if r.numbers != nil { // Otherwise it has run by itself after all.

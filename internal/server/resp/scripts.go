@@ -82,6 +82,9 @@ func (f scriptForm) plan(c *conn, a args) (step, *wire.Refusal) {
 	if len(s.ops) > 0 && !c.queuing {
 		s.ops[0].Number = shard.LoneScript
 	}
+	if len(s.ops) > 0 && c.database != 0 {
+		s.ops[0].Number |= shard.ForwardsMessages
+	}
 	return s, nil
 }
 

@@ -19,6 +19,9 @@ type step struct {
 	reply   func(*output, *result)
 	// anywhere marks a script without keys, which a transaction may move to its own shard.
 	anywhere bool
+	// forwardable marks a PUBLISH in a numbered database. If its transaction is of another shard, its op moves to forwarded: see forward.go.
+	forwardable bool
+	forwarded   *shard.Op
 	// blockingPop marks a write whose client waits for its outcome past the timeout: see pops.go.
 	blockingPop bool
 	// untracked marks a step of a MULTI whose reads the client will not cache.

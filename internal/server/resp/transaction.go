@@ -22,6 +22,7 @@ type transaction struct {
 	watches []shard.Op // Version checks from WATCH.
 	// lostMarks would show that its client has lost a watch. See lostwatch.go.
 	lostMarks []shard.Mark
+	forwards  int  // Its messages for other shards.
 	broken    bool // A watched key changed, and nothing was done.
 
 	// fetches has, once each, the keys whose rows it may ask a copy for. If it writes, see oldvalues.go.
