@@ -12,11 +12,14 @@ A `shard.Walk` now has `Passed`, which each layer calls for the rows that it hid
 
 | Whose deletes | In a step or a first try | With the whole budget |
 |---|---|---|
-| A write's own, and any that a read passes | It becomes long | `TOOLARGE`, after 16 rows for each visit of the budget |
+| A write's own, and any that a read passes | It becomes long | `TOOLARGE`, after 6.4 million rows in a write, and 64 million in a read |
 | Those of pending entries | It becomes long | After 400,000 the worker starts over, since they are soon applied |
 | Those in the state | It becomes long | It goes on until it is given up |
 
 Taking all of them from the write's own visits was not built. A small write would then be `TOOLARGE` or not by the timing of a commit or a compaction, and an `LREM` of 99,000 values would fail in its own last walk.
+
+A write was first allowed 1.6 million. A tester then found that the usual loop which takes a sorted set's first member and removes it was `TOOLARGE` from 1,800 rounds on, where it used to time out at about 4,000.
+The present allowance ends it at about 3,500, and `TestAScriptMayDrainThousandsOfMembersOneByOne` has 2,000. Skipping a write's own runs of deletes would make such a loop linear, and has not been built.
 
 It costs one call for each hidden row. A write behind over 16,000 such rows now takes a worker. The longest gap in the first case fell from 34 s to 0.1 s, and the script now ends with `TOOLARGE`.
 

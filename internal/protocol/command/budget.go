@@ -33,12 +33,22 @@ const (
 	extremeNumberVisits = 4
 
 	// RowsPerVisit of the deleted or hidden rows that a walk passes take as long as a visit. Those have an allowance of
-	// their own, which is as long as that for visits. So a write may remove as many members as it may visit.
+	// their own, so a write may remove as many members as it may visit.
 	RowsPerVisit = 16
 
 	// visitsPerLook lie between two calls of Budget.Abandoned.
 	visitsPerLook = 4096
 )
+
+// rows returns how many deleted or hidden rows a request may pass. A whole write gets about as many as it has time for,
+// since a loop that takes the first member and removes it passes all that it has removed so far.
+func (b *Budget) rows() int {
+	const generosity = 4
+	if b.Visits == shard.MaxWriteVisits {
+		return generosity * RowsPerVisit * b.Visits
+	}
+	return RowsPerVisit * b.Visits
+}
 
 // account is what is left of a Budget.
 type account struct {
@@ -94,7 +104,7 @@ func (a *account) Pass(rows int) bool {
 	const rowsPerLook = visitsPerLook * RowsPerVisit
 	before := a.passed
 	a.passed += rows
-	if a.passed/RowsPerVisit > a.budget.Visits {
+	if a.passed > a.budget.rows() {
 		a.Stop()
 	} else if before/rowsPerLook != a.passed/rowsPerLook && !a.Stopped() {
 		a.look()

@@ -92,7 +92,7 @@ func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now
 	budget := WriteBudget()
 	budget.Visits, budget.Abandoned = cmp.Or(s.Visits, budget.Visits), s.Abandoned
 	s.runner.Begin(budget)
-	s.runner.Clock, s.runner.Scripting = e, s.Scripting
+	s.runner.Clock, s.runner.Scripting, s.runner.ToldTime = e, s.Scripting, false
 	s.runner.Seed(uint64(position), uint64(now.Latest))
 	results := slices.Grow(s.results[:0], len(ops))[:len(ops)]
 	var replies [][]byte
@@ -129,6 +129,9 @@ func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now
 
 // Spent returns the visits of the present write, or of the last.
 func (s *Scratch) Spent() int { return s.runner.Spent() }
+
+// ToldTime is that of Runner, for the last write.
+func (s *Scratch) ToldTime() bool { return s.runner.ToldTime }
 
 // Stopped reports that the last write has passed its budget, or was stopped.
 func (s *Scratch) Stopped() bool { return s.runner.Stopped() }

@@ -117,7 +117,7 @@ func (g *group) consumer(name []byte) *consumer {
 // enrol returns a consumer, which it creates if need be.
 func (g *group) enrol(name []byte) *consumer {
 	if g.consumer(name) == nil {
-		g.consumers[string(name)] = &consumer{Consumer: Consumer{Seen: g.stream.runner.Clock.Now(), Active: -1}, name: name}
+		g.consumers[string(name)] = &consumer{Consumer: Consumer{Seen: g.stream.runner.tellTime(), Active: -1}, name: name}
 		g.Consumers++
 	}
 	return g.consumer(name)

@@ -172,7 +172,7 @@ func listPending(r *Runner) *wire.Refusal {
 		if len(words) > 3 {
 			of = cmp.Or(g.consumer(words[3]), new(consumer))
 		}
-		now := r.Clock.Now()
+		now := r.tellTime()
 		found := g.findPending(ids, of, count, func(d Delivery) bool { return idleAt(now, d.At) >= idle })
 		r.out.Array(len(found))
 		for _, p := range found {
@@ -229,7 +229,7 @@ func (r *Runner) newClaim() (claim, *wire.Refusal) {
 	if !ok {
 		return claim{}, invalid("Invalid min-idle-time argument for %s", strings.ToUpper(r.command.Name))
 	}
-	now := r.Clock.Now()
+	now := r.tellTime()
 	return claim{idle: idle, now: now, at: now, count: -1}, checkConsumer(r.args[1])
 }
 

@@ -55,6 +55,9 @@ type Runner struct {
 	// Varies says that the last command drew members at random, or used the time or other keys, so that the same one may have another reply.
 	Varies bool
 
+	// ToldTime says that a command has shown or stored the time of day, or one that counts from it, as no lifetime does. The caller clears it.
+	ToldTime bool
+
 	own    account // See aside.
 	source chargedSource
 	store  Store // Nil for a query.
@@ -84,6 +87,12 @@ func (r *Runner) room(bytes int) []byte {
 	room := r.spare[:0:bytes]
 	r.spare = r.spare[bytes:]
 	return room
+}
+
+// tellTime returns the time for a reply or a stream.
+func (r *Runner) tellTime() shard.WallTime {
+	r.ToldTime = true
+	return r.Clock.Now()
 }
 
 // Seed decides which members the next commands draw.

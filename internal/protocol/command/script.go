@@ -130,7 +130,7 @@ func eval(r *Runner) *wire.Refusal {
 			s.Keys[i] = shard.NameOf(key)
 		}
 	}
-	r.Clock = s
+	r.Clock = (*scriptClock)(s)
 	r.Scripting.Interpreter.Run(s)
 	r.Clock, r.out.Writer, r.Varies = s.clock, reply, true
 	return nil
@@ -154,8 +154,13 @@ func (s *Script) InsistOnWaiting() bool {
 // Random returns a seed.
 func (s *Script) Random() uint64 { return s.runner.random.Uint64() }
 
-// Now implements Clock. All of a script runs at one moment.
-func (s *Script) Now() shard.WallTime {
+// Now is for TIME.
+func (s *Script) Now() shard.WallTime { return s.runner.tellTime() }
+
+// scriptClock is the Clock of a script's commands. All of a script runs at one moment.
+type scriptClock Script
+
+func (s *scriptClock) Now() shard.WallTime {
 	s.runner.Scripting.Guard.UseTime(false)
 	if s.now == 0 {
 		s.now = s.clock.Now()

@@ -104,7 +104,7 @@ func (r *Runner) describeConsumers(g *group) {
 	if g == nil { // The request has stopped.
 		return
 	}
-	o, consumers, now := &r.out, g.allConsumers(), r.Clock.Now()
+	o, consumers, now := &r.out, g.allConsumers(), r.tellTime()
 	o.Array(len(consumers))
 	for _, c := range consumers {
 		inactive := int64(-1)

@@ -178,7 +178,7 @@ func (o *streamRead) read(s *stream, word []byte, used int) bool {
 		return false
 	}
 	defer g.save()
-	to, now := g.enrol(o.consumer), s.runner.Clock.Now()
+	to, now := g.enrol(o.consumer), s.runner.tellTime()
 	if !Is(word, ">") {
 		to.see(now, g.deliverAgain(to, idsAfter(after), count, now) > 0)
 		return true

@@ -92,7 +92,7 @@ func (a *addition) parseNewID(word []byte) (bad *wire.Refusal) {
 func (a *addition) newID(s *stream) (StreamID, *wire.Refusal) {
 	id := a.id
 	if !a.ownTime {
-		id.Time = max(uint64(max(s.runner.Clock.Now(), 0)), s.Last.Time)
+		id.Time = max(uint64(max(s.runner.tellTime(), 0)), s.Last.Time)
 	}
 	if !a.ownSequence && id.Time == s.Last.Time {
 		id = s.Last.next()

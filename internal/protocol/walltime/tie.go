@@ -81,3 +81,6 @@ func between(t, other shard.WallTime) time.Duration {
 	const century = shard.WallTime(100 * 365 * 24 * time.Hour / time.Millisecond)
 	return time.Duration(min(max(t-other, -century), century)) * time.Millisecond
 }
+
+// Unknown reports that the span is too wide to tell anyone the time, as it is in a tie that follows no agreed time.
+func (s Span) Unknown() bool { return s.Latest-s.Earliest > shard.WallTime(Tolerance.Milliseconds()) }

@@ -231,7 +231,7 @@ func scriptOp(t *testing.T, source string) []shard.Op {
 }
 
 func TestAScriptIsChargedForPassingItsOwnDeletes(t *testing.T) {
-	const calls = 1000 // Their visits alone would fit.
+	const calls = 2000 // Their visits alone would fit.
 	e := newBench(t).prepare(shard.MaxWriteVisits)
 	e.run(scriptOp(t, fmt.Sprintf(`redis.call('rpush', KEYS[1], 'first')
 		for i = 1, 5000 do redis.call('rpush', KEYS[1], 'done') end
@@ -240,6 +240,33 @@ func TestAScriptIsChargedForPassingItsOwnDeletes(t *testing.T) {
 		for i = 1, %d do redis.call('lrange', KEYS[1], 0, -1) end`, calls)))
 	if e.outcome.Failure != shard.EffectsTooLarge {
 		t.Errorf("it ended with %+v", e.outcome)
+	}
+}
+
+func TestAScriptMayDrainThousandsOfMembersOneByOne(t *testing.T) {
+	e := newBench(t).prepare(shard.MaxWriteVisits)
+	e.run(scriptOp(t, "for i = 1, 2000 do redis.call('zrem', 'z', redis.call('zrangebyscore', 'z', '-inf', 9999, 'limit', 0, 1)[1]) end return 1"))
+	if e.outcome.Failure != shard.NoFailure || e.outcome.Results[0] != 1 {
+		t.Errorf("it ended with %+v", e.outcome)
+	}
+}
+
+func TestNoWriteTellsATimeThatATieLeavesUnknown(t *testing.T) {
+	b := newBench(t)
+	for _, c := range []struct {
+		ops   []shard.Op
+		tells bool
+	}{
+		{scriptOp(t, "return redis.call('time')"), true}, {opsOf(t, 0, 0, "xadd x * a b"), true}, {opsOf(t, 0, 0, "xpending x g - + 1"), true},
+		{scriptOp(t, "return redis.call('ttl', 'k')"), false}, {opsOf(t, 0, 0, "xadd x 9999-1 a b"), false},
+	} {
+		for _, doubt := range []shard.WallTime{0, 3_600_000} {
+			e := b.prepare(shard.MaxWriteVisits)
+			e.now.Earliest, e.disputedUntil = e.now.Latest-doubt, e.now.Latest
+			if refused := e.runs(c.ops) == disputedTime; refused != (c.tells && doubt > 0) {
+				t.Errorf("with a doubt of %d ms, %.60q is refused: %v", doubt, c.ops[0].Value, refused)
+			}
+		}
 	}
 }
 

@@ -40,6 +40,7 @@ const (
 	uncheckedTime          // It depends on the time of day, and members must first confirm that (W3).
 	disputedKey            // It depends on which of two clocks is right.
 	disputedLife           // A command sets a lifetime while two clocks are tied.
+	disputedTime           // It shows or stores the time, and no agreed one has preceded the tie.
 	unreservedKey          // A script uses a key that another write may be using.
 	failedDisk
 )
@@ -176,6 +177,9 @@ func (e *evaluation) run(ops []shard.Op) {
 	e.effects, e.outcome = e.scratch.Evaluate(ops, e, e.position, e.now)
 	if e.obstacle == none {
 		e.spent = e.scratch.Spent()
+	}
+	if e.disputedUntil != 0 && e.now.Unknown() && e.scratch.ToldTime() {
+		e.stop(disputedTime)
 	}
 	// Replies that are too large would be so with any budget.
 	if e.outcome.Failure == shard.EffectsTooLarge && e.scratch.Stopped() && e.scratch.Visits < shard.MaxWriteVisits {

@@ -91,6 +91,8 @@ func (t *Term) settle(r *request) (waiter, *wire.Refusal) {
 			return waiter{}, nil
 		case disputedLife:
 			return waiter{}, t.errNoLifetimes()
+		case disputedTime:
+			return waiter{}, wire.Refuse(wire.Overloaded, "shard %d cannot tell the time: its primary %s %v", t.copy.ID, t.host.Self.Node, t.host.Clocks.Tie)
 		case disputedKey:
 			return waiter{}, t.errDisputed()
 		case failedDisk:

@@ -69,7 +69,13 @@ func (r *reads) query(ctx context.Context, req *wire.Request, out *wire.Response
 	timed := hideHeads(rows, req.Keys)
 	asked := min(len(rows), len(req.Keys))
 	rows, out.Reached, q.expiring = rows[:asked], slices.Concat(rows[asked:], timed, q.expiring), nil
+	var noTime *wire.Refusal
+	if q.runner.ToldTime {
+		noTime, q.runner.ToldTime = r.node.engine.time.errUnknown(r.node.ID), false
+	}
 	switch {
+	case err == nil && noTime != nil:
+		rows, err, out.Refusal = rows[:0], noTime, *noTime
 	case errors.Is(err, state.ErrUnsteady):
 		out.Refusal = *wire.Refuse(wire.Overloaded, "%v; declare a script's keys, or use SCAN", err)
 	case errors.Is(err, state.ErrTooManyKeys):

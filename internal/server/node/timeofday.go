@@ -12,6 +12,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/sys/fault"
+	"github.com/cascade-kv/cascade/internal/wire"
 )
 
 // timeOfDay is this machine's wall clock, and what the protocol has published of the vote on it (W3).
@@ -53,10 +54,18 @@ func (t *timeOfDay) spanAt(now shard.Instant) walltime.Span {
 // Now implements command.Clock. In a tie it goes by the earlier clock, since keys live by the longer count.
 func (t *timeOfDay) Now() shard.WallTime {
 	now := t.span()
-	if now.Latest-now.Earliest > shard.WallTime(walltime.Tolerance.Milliseconds()) {
+	if now.Unknown() {
 		return now.Earliest
 	}
 	return now.Latest
+}
+
+// errUnknown refuses a read that would tell the time while a tie leaves that unknown, or returns nil.
+func (t *timeOfDay) errUnknown(self shard.NodeID) *wire.Refusal {
+	if reading := t.reading.Load(); reading != nil && reading.Tie.Tied() && t.span().Unknown() {
+		return wire.Refuse(wire.Stale, "%s cannot tell the time: it %v", self, reading.Tie)
+	}
+	return nil
 }
 
 // agreed is span, after a short wait for other hosts' clocks if the node has just started.
