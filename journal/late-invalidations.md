@@ -31,3 +31,8 @@ The first version took no time from the reads, and allowed each 2.5 s for a repl
 The number shares a field with the proof's age, in digits that the last release leaves zero and overlooks. So it needs no feature level, and works once the follower and the server are both upgraded.
 
 With 300,000 hashes that expire together, the last of 50 cached ones was invalidated after 5.0 s, where it had been 16 to 25 s. The price is that other keys of the shard stay cached for at most 5 s meanwhile.
+
+## What it costs otherwise
+
+On three busy cores, two runs each of `BenchmarkInvalidation` put an invalidation 0.04 to 0.05 ms behind the follower at a node, before and after. At a gateway that was 0.14 to 0.23 ms before, and 0.19 to 0.30 after.
+`BenchmarkBatchOf32Gets` took 9.5 and 15.4 µs before, and 11.1 and 11.5 after. The machine's noise was greater than any of these differences.
