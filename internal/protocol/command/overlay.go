@@ -67,6 +67,7 @@ func (o *Overlay) Keys() int { return len(o.rows) }
 // Elements is Lookup for the elements of large collections.
 func (o *Overlay) Elements(applied shard.Position, pending []shard.Entry) *Patch {
 	o.reflect(applied, pending)
+	o.elements.lasting = true
 	return &o.elements
 }
 

@@ -18,6 +18,8 @@ type Patch struct {
 	first  *patched // Most patches are of one write, and have no other.
 	others map[string]*patched
 	nodes  []patchNode // The newest, with room for more.
+	// lasting says that it serves many evaluations, so it keeps no gaps. A walk that failed beneath would leave a false one.
+	lasting bool
 }
 
 type patched struct {
@@ -27,6 +29,7 @@ type patched struct {
 	// unsorted are the latest changes, in order. They join names only when the collection is read,
 	// so that one large write costs the writes of other keys little.
 	unsorted []*patchNode
+	gaps     gaps
 }
 
 type patchedValue struct {
@@ -62,6 +65,9 @@ func (p *Patch) Apply(effect shard.Effect) {
 		if p.put(c); clears {
 			return
 		}
+	}
+	if effect.Kind == shard.PutElement {
+		c.gaps.endAt(key.Name())
 	}
 	if len(p.nodes) == cap(p.nodes) {
 		const least, most = 2, 128
@@ -103,10 +109,14 @@ func (p *Patch) Walk(beneath Elements, key []byte, w shard.Walk, visit func(name
 		beneath.Walk(key, w, visit)
 		return
 	}
-	m := merger{patched: c, walk: w, visit: visit, more: true}
+	m := merger{patched: c, walk: w, visit: visit, more: true, inGap: !p.lasting}
+	m.gap = c.gaps.atStartOf(&w)
+	if m.gap != nil {
+		m.walk = m.gap.skip(w)
+	}
 	m.start()
 	if m.more && !c.cleared {
-		beneath.Walk(key, w, m.offer)
+		beneath.Walk(key, m.walk, m.offer)
 	}
 	for m.more && m.next != nil {
 		m.takeOwn()
@@ -120,6 +130,22 @@ type merger struct {
 	visit func(name, value []byte) bool
 	more  bool
 	next  *patchNode
+
+	inGap   bool // It has shown nothing yet.
+	gap     *gap // The known one in which it has started, or nil.
+	deleted int  // The rows that it has passed.
+}
+
+// show visits a name. The first one ends a gap.
+func (m *merger) show(name, value []byte) {
+	switch {
+	case !m.inGap:
+	case m.gap != nil && m.deleted > 0:
+		m.gap.end = bytes.Clone(name)
+	case m.deleted >= leastGapRows:
+		m.gaps.add(&m.walk, name)
+	}
+	m.inGap, m.more = false, m.visit(name, value)
 }
 
 func (m *merger) start() {
@@ -166,8 +192,9 @@ func (m *merger) precedes(a, b []byte) bool {
 func (m *merger) takeOwn() {
 	n := m.next
 	if n.found {
-		m.more = m.visit(n.name, n.value)
+		m.show(n.name, n.value)
 	} else {
+		m.deleted++
 		m.more = m.walk.Pass(1)
 	}
 	if m.more {
@@ -184,7 +211,7 @@ func (m *merger) offer(name, value []byte) bool {
 	case m.next != nil && bytes.Equal(m.next.name, name):
 		m.takeOwn()
 	default:
-		m.more = m.visit(name, value)
+		m.show(name, value)
 	}
 	return m.more
 }
