@@ -19,7 +19,7 @@ A `shard.Walk` now has `Passed`, which each layer calls for the rows that it hid
 Taking all of them from the write's own visits was not built. A small write would then be `TOOLARGE` or not by the timing of a commit or a compaction, and an `LREM` of 99,000 values would fail in its own last walk.
 
 A write was first allowed 1.6 million. A tester then found that the usual loop which takes a sorted set's first member and removes it was `TOOLARGE` from 1,800 rounds on, where it used to time out at about 4,000.
-The present allowance ends it at about 3,500, and `TestAScriptMayDrainThousandsOfMembersOneByOne` has 2,000. Skipping a write's own runs of deletes would make such a loop linear, and has not been built.
+Such a loop now [skips those deletes](a-script-cannot-drain-a-sorted-set.md), and `TestAScriptMayDrainThousandsOfMembersOneByOne` has 5,000 rounds. Deletes between live members are still passed, so the allowance is also four times as large.
 The price is that an endless loop holds a worker four times as long, which on full machines can be the whole 3 s that a write may be held.
 
 It costs one call for each hidden row. A write behind over 16,000 such rows now takes a worker. The longest gap in the first case fell from 34 s to 0.1 s, and the script now ends with `TOOLARGE`.

@@ -41,7 +41,7 @@ const (
 )
 
 // rows returns how many deleted or hidden rows a request may pass. A whole write gets about as many as it has time for,
-// since a loop that takes the first member and removes it passes all that it has removed so far.
+// since each command of a script may pass much of what the earlier ones have removed.
 func (b *Budget) rows() int {
 	const generosity = 4
 	if b.Visits == shard.MaxWriteVisits {

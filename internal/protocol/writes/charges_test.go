@@ -244,10 +244,21 @@ func TestAScriptIsChargedForPassingItsOwnDeletes(t *testing.T) {
 }
 
 func TestAScriptMayDrainThousandsOfMembersOneByOne(t *testing.T) {
-	e := newBench(t).prepare(shard.MaxWriteVisits)
-	e.run(scriptOp(t, "for i = 1, 2000 do redis.call('zrem', 'z', redis.call('zrangebyscore', 'z', '-inf', 9999, 'limit', 0, 1)[1]) end return 1"))
-	if e.outcome.Failure != shard.NoFailure || e.outcome.Results[0] != 1 {
-		t.Errorf("it ended with %+v", e.outcome)
+	b := newBench(t)
+	for from := hugeSize; from < 20_000; from += hugeSize {
+		b.shard.Write(opsOf(t, from+1, hugeSize, "zadd z [ # # ]"))
+	}
+	for _, loop := range []string{
+		"for i = 1, 5000 do redis.call('zrem', 'z', redis.call('zrangebyscore', 'z', '-inf', 99999, 'limit', 0, 1)[1]) end",
+		"for i = 1, 5000 do redis.call('zrem', 'z', redis.call('zrevrange', 'z', 0, 0)[1]) end",
+		"for i = 1, 190 do redis.call('zrem', 'z', unpack(redis.call('zrange', 'z', 0, 99))) end",
+		"for i = 1, 1000 do redis.call('zremrangebyscore', 'z', 0, 10000) redis.call('zadd', 'z', 50000 + i, 'new' .. i) end",
+	} {
+		e := b.prepare(shard.MaxWriteVisits)
+		e.run(scriptOp(t, loop+" return 1"))
+		if e.outcome.Failure != shard.NoFailure || e.outcome.Results[0] != 1 {
+			t.Errorf("%s ended with %+v", loop, e.outcome)
+		}
 	}
 }
 
