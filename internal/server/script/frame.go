@@ -79,6 +79,14 @@ func (f frame) table() *lua.Table {
 	return table
 }
 
+func (f frame) function(n int) *lua.Function {
+	function, is := f.At(n).(*lua.Function)
+	if !is {
+		f.wrongType(n, "function")
+	}
+	return function
+}
+
 func (f frame) result(value lua.Value) int {
 	f.Push(value)
 	return 1

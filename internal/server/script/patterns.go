@@ -9,8 +9,9 @@ import (
 // This file has Lua's patterns. They backtrack, so each attempt at a byte is charged.
 
 const (
-	maxCaptures     = 32
-	maxPatternDepth = 1000
+	maxCaptures = 32
+	// freePatternDepth is how far a match may recurse before its stack is charged as memory.
+	freePatternDepth, patternLevelBytes = 1000, 512
 
 	noMatch = -1
 	// The lengths of a capture that has none.
@@ -22,10 +23,10 @@ type capture struct{ start, length int }
 // matcher tries one pattern on one text. Its methods take a place in the text and one in the pattern.
 type matcher struct {
 	frame
-	text, pattern string
-	anchored      bool
-	captures      []capture
-	depth         int
+	text, pattern  string
+	anchored       bool
+	captures       []capture
+	depth, charged int // Levels of recursion, and the most beyond freePatternDepth so far.
 }
 
 func (f frame) newMatcher(mayAnchor bool) *matcher {
@@ -54,8 +55,9 @@ func (m *matcher) search(from int) (start, end int) {
 
 func (m *matcher) match(at, p int) int {
 	m.depth++
-	if m.depth > maxPatternDepth {
-		m.Fail("pattern too complex")
+	if m.depth > freePatternDepth+m.charged {
+		m.Allocate(patternLevelBytes)
+		m.charged++
 	}
 	end := m.matchRest(at, p)
 	m.depth--

@@ -1,6 +1,7 @@
 package script
 
 import (
+	"math"
 	"strconv"
 	"strings"
 
@@ -130,7 +131,7 @@ func (f frame) writeSpecial(table *lua.Table, depth int) bool {
 	} else if text, is := fieldOf[lua.String](table, "ok"); is {
 		out.Status(f.oneLine(text))
 	} else if n, is := fieldOf[lua.Number](table, "double"); is {
-		f.writeLine(',', string(appendDouble(nil, float64(n))))
+		f.writeDouble(float64(n))
 	} else if digits, is := fieldOf[lua.String](table, "big_number"); is {
 		f.writeLine('(', f.oneLine(digits))
 	} else if verbatim, is := fieldOf[*lua.Table](table, "verbatim_string"); is {
@@ -163,6 +164,14 @@ func (f frame) writeLine(kind byte, text string) {
 	} else {
 		out.Text(text)
 	}
+}
+
+// writeDouble gives NaN no sign, as RESP3 has it.
+func (f frame) writeDouble(n float64) {
+	if math.IsNaN(n) {
+		n = math.NaN()
+	}
+	f.writeLine(',', string(appendDouble(nil, n)))
 }
 
 func (f frame) writeVerbatim(table *lua.Table) bool {

@@ -275,7 +275,7 @@ func TestWhatAScriptCannotDo(t *testing.T) {
 		"goto x ::x::":                                                            "Error compiling",
 		"return cjson.decode(('['):rep(1e5))":                                     "too many nested",
 		"return cmsgpack.unpack(('\\145'):rep(1e5))":                              "nested too deeply",
-		"return ('a'):rep(1e5):find(('a?'):rep(1e5)..'(b)')":                      "too complex",
+		"return ('a'):rep(1e5):find(('a?'):rep(1e5)..'(b)')":                      stopped,
 	} {
 		if got, _ := b.eval(source); !strings.Contains(got, want) {
 			t.Errorf("%.80s: got %.300q, want %q", source, got, want)

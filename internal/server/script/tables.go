@@ -12,17 +12,18 @@ var tableLibrary = natives{
 	"concat": joinItems,
 	"sort":   sortItems,
 	"foreach": func(f frame) int {
-		for key, value := range f.All(f.table()) {
-			if result := f.Invoke(f.At(2), key, value); result != nil {
+		table, visit := f.table(), f.function(2)
+		for key, value := range f.All(table) {
+			if result := f.Invoke(visit, key, value); result != nil {
 				return f.result(result)
 			}
 		}
 		return 0
 	},
 	"foreachi": func(f frame) int {
-		table := f.table()
+		table, visit := f.table(), f.function(2)
 		for i := range f.Length(table) {
-			if result := f.Invoke(f.At(2), lua.Number(i+1), table.Item(i+1)); result != nil {
+			if result := f.Invoke(visit, lua.Number(i+1), table.Item(i+1)); result != nil {
 				return f.result(result)
 			}
 		}
@@ -97,9 +98,9 @@ type sorter struct {
 }
 
 func sortItems(f frame) int {
-	s := sorter{f, f.table(), f.At(2)}
-	if f.has(2) && !lua.Is[*lua.Function](s.order) {
-		f.wrongType(2, "function")
+	s := sorter{f, f.table(), nil}
+	if f.has(2) {
+		s.order = f.function(2)
 	}
 	s.sort(1, f.Length(s.list))
 	return 0
