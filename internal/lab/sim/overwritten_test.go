@@ -7,12 +7,13 @@ import (
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
-// expiries counts the entries of the primary's log that expire a key.
+// expiries counts the expiries that the primary's log announces.
 func (s *story) expiries() (n int) {
 	for _, e := range s.named("primary")[0].disk.logs[0].entries {
-		for range e.Expiries() {
-			n++
-			break
+		for m := range e.Expiries() {
+			if string(m.Channel) == shard.AllExpiries.Name {
+				n++
+			}
 		}
 	}
 	return n
@@ -26,9 +27,10 @@ func TestW1APutLogsTheEndOfTheDueKeyThatItReplaces(t *testing.T) {
 		ops  []shard.Op
 		cold bool
 	}{
-		"alone":         {ops: []shard.Op{put}},
-		"behind a look": {ops: []shard.Op{{Kind: shard.OpDelete, Key: key}, put, put}},
-		"on the disk":   {ops: []shard.Op{put}, cold: true},
+		"alone":           {ops: []shard.Op{put}},
+		"behind a look":   {ops: []shard.Op{{Kind: shard.OpDelete, Key: key}, put, put}},
+		"after two looks": {ops: []shard.Op{{Kind: shard.OpDelete, Key: key}, {Kind: shard.OpDelete, Key: key}, put}},
+		"on the disk":     {ops: []shard.Op{put}, cold: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for late := 3 * time.Millisecond; late < 50*time.Millisecond; late += 15 * time.Millisecond {
