@@ -47,7 +47,7 @@ func testHashes(t *testing.T, c *cascade.Client) {
 	wantError(t, failure(c.HDel(ctx, key, []string{"n"}, cascade.IfVersion(w.Position))), cascade.ErrConflict)
 	wantError(t, failure(c.Batch(ctx, cascade.HDelOp(key, []string{"n"}), cascade.HIncrByOp(key, "name", 1))), cascade.ErrInvalid)
 	wantError(t, failure(c.HSet(ctx, key, nil)), cascade.ErrInvalid)
-	wantError(t, failure(c.HSet(ctx, key, map[string][]byte{"a": nil, strings.Repeat("n", 1025): nil})), cascade.ErrTooLarge)
+	wantError(t, failure(c.HSet(ctx, key, map[string][]byte{"a": nil, strings.Repeat("n", 64<<10+1): nil})), cascade.ErrTooLarge)
 	wantError(t, failure(c.Query(ctx, []string{"HDEL", key, "n"})), cascade.ErrInvalid)
 	shows(t, must(c.HLen(ctx, key)).Value, "3")
 }

@@ -89,7 +89,8 @@ func (s *redisSource) options(cmd *cobra.Command, target *clusterFlag, cluster *
 	awaitStrays := sync.OnceValue(func() error { return cluster.AwaitStrays(context.WithoutCancel(ctx)) })
 	go awaitStrays() //nolint:errcheck // The first commit gets the error.
 	return migrate.Options{
-		Shards: cluster.Shards(), Database: rdb.Database(s.database), Into: shard.Database(s.into), Progress: cmd.ErrOrStderr(), Keys: cmd.OutOrStdout(),
+		Shards: cluster.Shards(), Level: cluster.Router().Layout().Level,
+		Database: rdb.Database(s.database), Into: shard.Database(s.into), Progress: cmd.ErrOrStderr(), Keys: cmd.OutOrStdout(),
 		Commit: func(ctx context.Context, ops []shard.Op) (shard.Outcome, shard.Position, error) {
 			if err := awaitStrays(); err != nil {
 				return shard.Outcome{}, 0, err

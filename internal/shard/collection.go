@@ -48,10 +48,22 @@ type Walk struct {
 // Pass charges some rows that the walk does not show, and reports whether it may go on.
 func (w *Walk) Pass(rows int) bool { return w.Passed == nil || w.Passed(rows) }
 
-// MaxElementNameBytes leaves a member as long as a key, behind a sorted set's mark and score.
-const MaxElementNameBytes = MaxKeyBytes + 1 + 8
+// MaxMemberBytes bounds a member of a set or a sorted set, and the name of a field. See journal/long-members.md.
+const MaxMemberBytes = 64 << 10
 
-const ownerLengthBytes = 2
+// MaxMemberBytes returns the longest member that may be stored at this level.
+func (l Level) MaxMemberBytes() int {
+	if l < Level6 {
+		return MaxKeyBytes
+	}
+	return MaxMemberBytes
+}
+
+const (
+	ownerLengthBytes = 2
+	// memberLeadBytes of an element's name may precede its member: a sorted set's mark and score.
+	memberLeadBytes = 1 + 8
+)
 
 // ElementKey is where an element of a large collection lies:
 //
@@ -72,8 +84,11 @@ func (e ElementKey) Valid() bool {
 	}
 	owner := int(binary.BigEndian.Uint16(e))
 	name := len(e) - ownerLengthBytes - owner
-	return owner <= MaxKeyBytes+DatabaseBytes && name >= 0 && name <= MaxElementNameBytes
+	return owner <= MaxKeyBytes+DatabaseBytes && name >= 0 && name <= memberLeadBytes+MaxMemberBytes
 }
+
+// Suits reports that a program which supports this level takes e for well formed.
+func (e ElementKey) Suits(l Level) bool { return len(e.Name()) <= memberLeadBytes+l.MaxMemberBytes() }
 
 // Prefix returns what all of the collection's element keys start with.
 func (e ElementKey) Prefix() ElementKey {

@@ -11,7 +11,7 @@ const (
 	Level3                  // Release c8817e44.
 	Level4                  // Release 6e8a7280. Stricter rules for hosts, proofs and gateways.
 	Level5                  // Release f1b2a065. Lists, streams, numbered databases and fields' lifetimes.
-	Level6                  // This release. Late followers, a rate among the credits, and reads of MaxDatabaseKeys.
+	Level6                  // This release. Late followers, a rate among the credits, reads of MaxDatabaseKeys, and members of MaxMemberBytes.
 
 	// NewestLevel is the highest that this program supports.
 	NewestLevel Level = iota

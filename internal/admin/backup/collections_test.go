@@ -143,16 +143,26 @@ func (s shop) empty() {
 	}
 }
 
+func longMember(i int) string {
+	return strings.Repeat("\x00", shard.MaxMemberBytes-1) + string(rune('a'+i))
+}
+
+// addLargeMembers makes the first three keys anew, with names and values of the greatest length. Each field takes a line of its own.
+func (s shop) addLargeMembers() {
+	s.do("DEL", shopKey(0), shopKey(1), shopKey(2))
+	for i := range 3 {
+		s.do("HSET", shopKey(0), longMember(i), strings.Repeat("\x00", shard.MaxValueBytes))
+		s.do("SADD", shopKey(1), longMember(i))
+		s.do("ZADD", shopKey(2), 0, longMember(i))
+	}
+}
+
 func TestCollectionsAreCarriedWhole(t *testing.T) {
 	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Options{Nodes: 3, Shards: 2})
 	c, from, backedUp, archive := connect(t, cluster, ""), newShop(t, cluster), depot.Folder(t.TempDir()), depot.Folder(t.TempDir())
 	from.change(400)
-	from.do("DEL", shopKey(0))
-	for field := range 3 { // Each takes a line of its own.
-		from.do("HSET", shopKey(0), fmt.Sprint("large", field), strings.Repeat("\x00", shard.MaxValueBytes))
-	}
-	from.do("DEL", shopKey(2))
+	from.addLargeMembers()
 	for range 20 {
 		from.withMembers([]any{"ZADD", shopKey(2)}, func(name string) []any { return []any{len(name), name} })
 	}
@@ -180,6 +190,8 @@ func TestCollectionsAreCarriedWhole(t *testing.T) {
 	for roll := 25; roll < 65; roll += 5 {
 		from.changeList(queue, roll)
 	}
+	from.do("SREM", shopKey(1), longMember(0))
+	from.do("ZADD", shopKey(2), 1, longMember(1), 1, longMember(3))
 	from.do("HSET", "ordered", "b", 1, "c", 2, "a", 3)
 	from.do("PUBLISH", shopKey(0), "a message, which is no value")
 	second, moment := from.contents(), quietMoment()

@@ -105,3 +105,12 @@ func (it *item) appendOps(ops []shard.Op) []shard.Op {
 	last.Kind = shard.OpExpire
 	return append(ops, last)
 }
+
+// removal returns the op that removes a piece's members.
+func (it *item) removal() shard.Op {
+	names := make([][]byte, len(it.members))
+	for i, m := range it.members {
+		names[i] = m.Name
+	}
+	return command.RemoveOp(it.Key, it.Type, names)
+}

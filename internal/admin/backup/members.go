@@ -120,7 +120,7 @@ func (r memberRecord) parse(kind shard.Type) (m command.Member, err error) {
 	if kind == shard.TypeList || r.Place != nil {
 		return r.parseInList(kind)
 	}
-	switch m.Name, err = parseField("name", r.Name, r.NameBase64, shard.MaxKeyBytes); {
+	switch m.Name, err = parseField("name", r.Name, r.NameBase64, shard.MaxMemberBytes); {
 	case err != nil:
 	case (r.Score != nil) != (kind == shard.TypeSortedSet):
 		err = errors.New(`every member of a "zset" has a "score", and no other has one`)

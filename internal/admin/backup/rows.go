@@ -105,9 +105,14 @@ func OpsFor(c *command.Change) (ops []shard.Op, ok bool) {
 	}
 	// The new deadline comes first, so that the old one cannot end the key between two batches.
 	ops = append(ops, shard.Op{Kind: shard.OpCheck, Key: c.Key, If: shard.IfExists, Optional: true}, expiryOp(c.Key, c.ExpiresAt))
-	for names := range slices.Chunk(c.Removed, maxPieceMembers) {
-		ops = append(ops, command.RemoveOp(c.Key, c.Type, names))
+	removed := make([]command.Member, len(c.Removed))
+	for i, name := range c.Removed {
+		removed[i].Name = name
 	}
+	_ = it.split(slices.Values(removed), func(piece item) error {
+		ops = append(ops, piece.removal())
+		return nil
+	})
 	_ = it.split(slices.Values(c.Members), store)
 	return ops, true
 }

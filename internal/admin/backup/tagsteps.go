@@ -111,11 +111,7 @@ func patchOf(wanted, present item) tagSteps {
 		}
 	}
 	_ = present.split(isStray, func(piece item) error {
-		names := make([][]byte, len(piece.members))
-		for i, m := range piece.members {
-			names[i] = m.Name
-		}
-		patch = append(patch, tagStep{ops: []shard.Op{command.RemoveOp(piece.Key, piece.Type, names)}, members: len(names), cost: piece.cost()})
+		patch = append(patch, tagStep{ops: []shard.Op{piece.removal()}, members: len(piece.members), cost: piece.cost()})
 		return nil
 	})
 	wanted.continues = true

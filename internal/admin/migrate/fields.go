@@ -168,7 +168,12 @@ func (t timedFields) meet(name string, value []byte) bool {
 // mistimed returns those to which a hash in Cascade gives another deadline, or none, or which it lacks.
 func (t timedFields) mistimed(ctx context.Context, session *cascade.Session, key string) (timedFields, error) {
 	wrong := timedFields{}
-	for names := range slices.Chunk(slices.Collect(maps.Keys(t)), shard.MaxBatchKeys) {
+	longest := shard.MaxKeyBytes
+	for name := range t {
+		longest = max(longest, len(name))
+	}
+	namesPerQuery := max(1, shard.MaxBatchKeys*shard.MaxKeyBytes/longest)
+	for names := range slices.Chunk(slices.Collect(maps.Keys(t)), namesPerQuery) {
 		found, err := session.Query(ctx, append([]string{"HPEXPIRETIME", key, "FIELDS", strconv.Itoa(len(names))}, names...))
 		if err != nil {
 			return nil, err

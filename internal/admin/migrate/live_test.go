@@ -249,7 +249,7 @@ func TestFollowingNamesWhatItLeavesOut(t *testing.T) {
 	mover := cluster.startImport(t, "--follow", isPrimary, "--from", from.url)
 	mover.awaitReports(1)
 	long := strings.Repeat("x", 1025)
-	run(ctx, from, "SETRANGE grows 2000000 x", "SADD set "+long, "SET "+long+" 1", "RPUSH list a", "MOVE leaves 2", "SELECT 1", "SET elsewhere 1", "SET comes 1", "MOVE comes 0", "SELECT 0")
+	run(ctx, from, "SETRANGE grows 2000000 x", "SADD set "+strings.Repeat("x", 64<<10+1), "SET "+long+" 1", "RPUSH list a", "MOVE leaves 2", "SELECT 1", "SET elsewhere 1", "SET comes 1", "MOVE comes 0", "SELECT 0")
 	run(ctx, from, "INCR counter", "HSET profile a 1") // They must not build on what Cascade held before.
 	must(t, mover.Process.Signal(os.Interrupt))
 	mover.expect(1, "keys were left out", `"huge": its value has 2000001 bytes`, `"grows": its value`, `"set": a member's name`, `x": its name`, `"leaves": it is in database 2`, `"elsewhere": it is in database 1`)

@@ -21,6 +21,7 @@ import (
 // Options say where the keys go.
 type Options struct {
 	Shards int
+	Level  shard.Level // The cluster's, which decides how long a member may be.
 	// Commit writes ops that share a shard, once. If they fail as a whole, the error is a *wire.Refusal.
 	Commit func(context.Context, []shard.Op) (shard.Outcome, shard.Position, error)
 	Dial   func(context.Context) (*cascade.Client, error)

@@ -204,7 +204,7 @@ func (l *loader) storeMembers(ctx context.Context, key *rdb.Key) (unfit string, 
 	var members []command.Member
 	size := 0
 	for m := range key.Members {
-		if unfit = cmp.Or(tooLarge("a member's name", m.Name, shard.MaxKeyBytes), tooLarge("a member's value", m.Value, shard.MaxValueBytes)); unfit != "" {
+		if unfit = cmp.Or(tooLarge("a member's name", m.Name, l.Level.MaxMemberBytes()), tooLarge("a member's value", m.Value, shard.MaxValueBytes)); unfit != "" {
 			return unfit, l.write(ctx, deletion(key.Name))
 		}
 		if key.Type == shard.TypeStream && !m.FitsStream() {

@@ -5,7 +5,7 @@
 // writes anything, so an older version that is started on an upgraded folder leaves every byte as it was.
 //
 // internal/lab/formats/testdata keeps a three-node cluster, its backup and its archive for each release and each set of
-// numbers, with some rows in the state and some only in the log. The tests start each cluster, restore each backup and
+// numbers and feature level, with some rows in the state and some only in the log. The tests start each cluster, restore each backup and
 // archive, and compare every row, member, home and kept reply. To change a format, raise its number, keep the code that
 // reads the old one, and add a fixture beside the others:
 //

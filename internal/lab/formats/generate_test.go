@@ -42,7 +42,7 @@ const (
 	homedUser  = "u42"
 )
 
-var present = fmt.Sprintf("testdata/folder%d-log%d-state%d-backup%d.zip", folder.Format, wal.Format, state.Format, backup.Format)
+var present = fmt.Sprintf("testdata/folder%d-log%d-state%d-backup%d-level%d.zip", folder.Format, wal.Format, state.Format, backup.Format, shard.NewestLevel)
 
 // TestGenerate leaves one round of writes in the state, by a clean stop, and another
 // only in the log, by a kill. The archive has the first in its bases, and the second in its segments.

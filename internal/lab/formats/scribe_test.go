@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cascade-kv/cascade"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 const counterKey = "counter"
@@ -69,10 +70,15 @@ func (s *scribe) expire(key string, at time.Time) {
 
 // add gives a collection some members that sort after those of earlier rounds.
 func (s *scribe) add(key string, kind cascade.Type, round, count int) {
+	s.addPadded(key, kind, round, count, "")
+}
+
+// addPadded is add for members whose names start with some padding.
+func (s *scribe) addPadded(key string, kind cascade.Type, round, count int, padding string) {
 	r := s.rows[key]
 	command := []string{map[cascade.Type]string{cascade.TypeHash: "HSET", cascade.TypeSet: "SADD", cascade.TypeSortedSet: "ZADD"}[kind], key}
 	for i := range count {
-		m := cascade.Member{Name: fmt.Sprintf("member-%d-%03d", round, i)}
+		m := cascade.Member{Name: fmt.Sprintf("%smember-%d-%03d", padding, round, i)}
 		switch kind {
 		case cascade.TypeHash:
 			m.Value = fmt.Append(nil, "\x00value ", i)
@@ -116,6 +122,7 @@ func (s *scribe) writeEveryKind(round int) {
 	s.writeLifetimes(round)
 	s.writeFieldLifetimes(round)
 	s.writeDatabases(round)
+	s.writeLongMembers(round)
 	tag, err := s.client.Tag(s.t.Context(), homeRegion, homedUser)
 	must(s.t, err)
 	s.put(fmt.Sprintf("{%s}:%d", tag, round), []byte("at home"), time.Time{})
@@ -166,6 +173,16 @@ func (s *scribe) writeCollections(round int) {
 		s.add(fmt.Sprint(kind, " of round ", round), kind, round, largeCount)
 		s.add(fmt.Sprint(kind, " replaced ", round+1), kind, round, largeCount)
 		s.put(fmt.Sprint(kind, " replaced ", round), []byte("now a string"), time.Time{})
+	}
+}
+
+// writeLongMembers leaves members of the greatest length, and a sorted set's head whose floor is cut.
+func (s *scribe) writeLongMembers(round int) {
+	padding := strings.Repeat("long", (shard.MaxMemberBytes-len("member-1-000"))/len("long"))
+	for _, kind := range []cascade.Type{cascade.TypeHash, cascade.TypeSet, cascade.TypeSortedSet} {
+		key := fmt.Sprint(kind, " of long members")
+		s.addPadded(key, kind, round, smallCount, padding)
+		s.dropFirst(key, round)
 	}
 }
 

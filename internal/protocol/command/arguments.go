@@ -96,10 +96,10 @@ func AppendScore(dst []byte, score float64) []byte {
 }
 
 // checkSizes refuses a member that could not be stored. Every stride-th word is a name, starting with the first.
-func checkSizes(words [][]byte, stride int) *wire.Refusal {
+func (r *Runner) checkSizes(words [][]byte, stride int) *wire.Refusal {
 	for i, word := range words {
-		if i%stride == 0 && len(word) > shard.MaxKeyBytes {
-			return wire.Refuse(wire.TooLarge, "a member or a field's name has %d bytes; the limit is %d", len(word), shard.MaxKeyBytes)
+		if i%stride == 0 && len(word) > r.level.MaxMemberBytes() {
+			return errMemberSize(len(word), r.level)
 		} else if len(word) > shard.MaxValueBytes {
 			return errValueSize(len(word))
 		}

@@ -50,6 +50,12 @@ func (b *Budget) rows() int {
 	return RowsPerVisit * b.Visits
 }
 
+// mostVisitsOfName is what the longest member costs.
+const mostVisitsOfName = shard.MaxMemberBytes / shard.MaxKeyBytes
+
+// visitsOf returns what a member's name costs: a visit for each KiB that it has begun.
+func visitsOf(name []byte) int { return 1 + (len(name)-1)/shard.MaxKeyBytes }
+
 // account is what is left of a Budget.
 type account struct {
 	budget    Budget

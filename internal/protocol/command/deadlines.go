@@ -122,7 +122,7 @@ func (c *collection) timed() bool { return c.kind == shard.TypeHash && len(c.flo
 func (c *collection) getField(name []byte) (_ field, found bool) {
 	r := c.runner
 	value, found := c.getUntimed(name)
-	if found || !c.timed() || c.size == 0 || r.Stopped() || len(name) > shard.MaxKeyBytes {
+	if found || !c.timed() || c.size == 0 || r.Stopped() || len(name) > shard.MaxMemberBytes {
 		return field{item: item{name, value}}, found
 	}
 	r.name = appendTimedName(r.name[:0], name)

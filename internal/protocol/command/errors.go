@@ -36,6 +36,14 @@ func ErrUnknown(name []byte) *wire.Refusal {
 	return invalid("%.32q is no command on keys that Cascade has", name)
 }
 
+func errMemberSize(bytes int, level shard.Level) *wire.Refusal {
+	refusal := wire.Refuse(wire.TooLarge, "a member or a field's name has %d bytes; the limit is %d", bytes, level.MaxMemberBytes())
+	if bytes <= shard.MaxMemberBytes {
+		refusal.Reason += " below feature level 6"
+	}
+	return refusal
+}
+
 func errValueSize(bytes int) *wire.Refusal {
 	return wire.Refuse(wire.TooLarge, "a value has %d bytes; the limit is %d", bytes, shard.MaxValueBytes)
 }

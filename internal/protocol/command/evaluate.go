@@ -67,6 +67,8 @@ type Scratch struct {
 	Scripting  Scripting
 	OnBug      OnBug
 	Sparing    bool // See shard.MaxSparingReplyBytes.
+	// Level is the cluster's, which decides how long a new member may be.
+	Level shard.Level
 	// Visits, unless it is zero, takes the place of shard.MaxWriteVisits.
 	Visits    int
 	Abandoned func() bool // See Budget.
@@ -93,6 +95,7 @@ func (s *Scratch) Evaluate(ops []shard.Op, log Log, position shard.Position, now
 	budget.Visits, budget.Abandoned = cmp.Or(s.Visits, budget.Visits), s.Abandoned
 	s.runner.Begin(budget)
 	s.runner.Clock, s.runner.Scripting, s.runner.ToldTime = e, s.Scripting, false
+	s.runner.level = s.Level
 	s.runner.Seed(uint64(position), uint64(now.Latest))
 	results := slices.Grow(s.results[:0], len(ops))[:len(ops)]
 	var replies [][]byte

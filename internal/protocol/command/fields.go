@@ -267,7 +267,7 @@ func getAndExpireFields(r *Runner) *wire.Refusal {
 // setAndExpireFields is HSETEX.
 func setAndExpireFields(r *Runner) *wire.Refusal {
 	c, o, pairs, bad := r.openWithOptions(shard.OpPut, 2)
-	if bad = cmp.Or(bad, checkSizes(pairs, 2)); bad != nil {
+	if bad = cmp.Or(bad, r.checkSizes(pairs, 2)); bad != nil {
 		return bad
 	}
 	if !o.key.allows(c.size > 0) {
@@ -317,7 +317,7 @@ func putTimedFields(r *Runner, c *collection) *wire.Refusal {
 	if len(r.args)%stride != 0 {
 		return ErrArity(r.command.Name)
 	}
-	if bad := checkSizes(r.args, stride); bad != nil {
+	if bad := r.checkSizes(r.args, stride); bad != nil {
 		return bad
 	}
 	var lapsed [][]byte // They go last, since nothing may follow the removal of the last field.

@@ -16,7 +16,7 @@ func setFields(name string, answer func(o *reply, added int)) action {
 			return ErrArity(name)
 		}
 		c, bad := r.open(shard.TypeHash)
-		if bad = cmp.Or(bad, checkSizes(r.args, 2)); bad != nil {
+		if bad = cmp.Or(bad, r.checkSizes(r.args, 2)); bad != nil {
 			return bad
 		}
 		before := c.size
@@ -30,7 +30,7 @@ func setFields(name string, answer func(o *reply, added int)) action {
 }
 
 func setNewField(r *Runner, c *collection) *wire.Refusal {
-	if bad := checkSizes(r.args, 2); bad != nil {
+	if bad := r.checkSizes(r.args, 2); bad != nil {
 		return bad
 	}
 	absent := !c.has(r.args[0])
@@ -81,7 +81,7 @@ func getParts(part func(item) []byte) func(*Runner, *collection) *wire.Refusal {
 // updateField replaces the value of the field that the first argument names. An absent one counts as 0.
 func (r *Runner) updateField(update func(old []byte) ([]byte, *wire.Refusal)) *wire.Refusal {
 	c, bad := r.open(shard.TypeHash)
-	if bad = cmp.Or(bad, checkSizes(r.args, 2)); bad != nil {
+	if bad = cmp.Or(bad, r.checkSizes(r.args, 2)); bad != nil {
 		return bad
 	}
 	old, found := c.get(r.args[0])

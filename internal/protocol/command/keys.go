@@ -52,7 +52,7 @@ func measureKey(r *Runner) *wire.Refusal {
 			seen, sampled := 0, 0
 			r.source.Walk(key, shard.Walk{Prefix: prefix, Expect: samples}, func(name, value []byte) bool {
 				seen, sampled = seen+1, sampled+len(key)+len(name)+len(value)+overheadBytes
-				return r.spend(1+len(value)/BytesPerVisit) && seen < samples
+				return r.spend(visitsOf(name)+len(value)/BytesPerVisit) && seen < samples
 			})
 			bytes += sampled * members / max(seen, 1)
 		}

@@ -64,7 +64,7 @@ func (s *loggedShard) do(format string, args ...any) (texts []string) {
 func (s *loggedShard) write(op shard.Op) shard.Outcome {
 	s.t.Helper()
 	op.Optional, s.reads = true, 0
-	effects, outcome := new(Scratch).Evaluate([]shard.Op{op}, s, s.last.Position+1, walltime.Exactly(now))
+	effects, outcome := (&Scratch{Level: shard.NewestLevel}).Evaluate([]shard.Op{op}, s, s.last.Position+1, walltime.Exactly(now))
 	if outcome.Failure != shard.NoFailure {
 		s.t.Fatalf("%.80q failed with %v", op.Value, outcome.Failure)
 	}

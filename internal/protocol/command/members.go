@@ -67,7 +67,7 @@ func (c *collection) get(name []byte) (value []byte, found bool) {
 func (c *collection) getUntimed(name []byte) (value []byte, found bool) {
 	r := c.runner
 	switch {
-	case !r.visit() || len(name) > shard.MaxKeyBytes:
+	case !r.spend(visitsOf(name)) || len(name) > shard.MaxMemberBytes:
 		return nil, false
 	case c.large:
 		r.name = c.appendElementName(r.name[:0], name)
@@ -134,7 +134,7 @@ func (c *collection) walk(w shard.Walk, visit func(item) bool) {
 			if c.timed() {
 				it = fieldOf(name, value).item
 			}
-			return r.spend(1+len(value)/BytesPerVisit) && visit(it) && left > 0
+			return r.spend(visitsOf(it.name)+len(value)/BytesPerVisit) && visit(it) && left > 0
 		})
 	}
 }
@@ -298,6 +298,7 @@ func (c *collection) save() {
 		c.runner.store.Apply(timedHead{c.size, bytes.Clone(c.floor), c.expiresAt}.effect(c.key))
 	default:
 		c.tighten()
+		c.shortenBounds()
 		head := shard.Effect{Kind: shard.Put, Key: c.key, Type: c.kind, ExpiresAt: c.expiresAt}
 		head.Value = binary.AppendUvarint(c.runner.room(len(c.items)+len(c.floor)+len(c.ceiling)+binary.MaxVarintLen64), uint64(c.size))
 		if head.Value = append(head.Value, c.items...); c.large {

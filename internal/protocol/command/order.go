@@ -159,12 +159,17 @@ func (c *collection) count(places interval) int {
 	if len(places.high) > 0 {
 		above.rest = interval{low: places.high}
 	}
+	spoilt := false // Long members have used up a turn's visits, so the tallies outside have missed some.
 	for expect := usualRange; !c.advance(&inside, insideStride, expect); expect = insideStride {
+		if spoilt {
+			continue
+		}
 		counted := false
 		r.aside(2*outsideStride, func() {
 			counted = c.advance(&below, outsideStride, outsideStride) && c.advance(&above, outsideStride, outsideStride)
+			spoilt = r.Stopped()
 		})
-		if counted {
+		if counted && !spoilt {
 			return c.size - below.counted - above.counted
 		}
 	}

@@ -60,7 +60,8 @@ type Runner struct {
 
 	own    account // See aside.
 	source chargedSource
-	store  Store // Nil for a query.
+	store  Store       // Nil for a query.
+	level  shard.Level // See Scratch.
 	random rand.PCG
 	out    reply
 

@@ -8,7 +8,7 @@ import (
 )
 
 func addToSet(r *Runner, c *collection) *wire.Refusal {
-	if bad := checkSizes(r.args, 1); bad != nil {
+	if bad := r.checkSizes(r.args, 1); bad != nil {
 		return bad
 	}
 	before := c.size

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // This file takes an intersection or a difference. The first operand is read a run at a time, and each other
@@ -58,12 +60,14 @@ func (m *combination) eachOfFirst(op operation, visit func(name []byte, score fl
 	}
 }
 
-// appendRun reads about length members, of the so many that are left from a hash on. It ends only between
+// appendRun reads about length members, or fewer long ones, of the so many that are left from a hash on. It ends only between
 // two hashes, and returns the next, or zero at the end.
 func (o operand) appendRun(run []candidate, from nameHash, length, left int) (_ []candidate, next nameHash) {
+	size := 0
 	o.eachFrom(from, min(length+1, left), func(it item) bool {
-		hash := hashOf(it.name)
-		if o.large && len(run) >= length && hash != run[len(run)-1].hash {
+		hash, full := hashOf(it.name), len(run) >= length || size >= shard.MaxBatchBytes
+		size += len(it.name)
+		if o.large && full && hash != run[len(run)-1].hash {
 			next = hash
 			return false
 		}

@@ -63,7 +63,7 @@ func (r *Runner) addScored(o addOptions) *wire.Refusal {
 		}
 	}
 	c, bad := r.open(shard.TypeSortedSet)
-	if bad = cmp.Or(bad, checkSizes(pairs[1:], 2)); bad != nil {
+	if bad = cmp.Or(bad, r.checkSizes(pairs[1:], 2)); bad != nil {
 		return bad
 	}
 	counted := 0

@@ -106,6 +106,7 @@ func (t *Term) prepare(e *evaluation, checked TimeCheck, visits int) {
 	e.obstacle, e.spent, e.reached = none, 0, nil
 	e.bind(command.Scripting{Interpreter: t.host.Scripts, Shards: t.host.Layout.Shards()})
 	e.scratch.Visits, e.scratch.OnBug, e.scratch.DisputedUntil = visits, t.host.OnBug, e.disputedUntil
+	e.scratch.Level = t.host.Level
 	e.scratch.Sparing = t.node.receipts.tight() // One large reply would then hold up all writes for seconds.
 }
 

@@ -44,7 +44,7 @@ func (a *answers) add(o *outbox, response *wire.Response) {
 	if first {
 		o.frame = spareFrames.Get().(*[]byte)
 	}
-	if *o.frame = response.Append(*o.frame); len(*o.frame) >= wire.FullFrameBytes {
+	if *o.frame = response.Suit(o.level).Append(*o.frame); len(*o.frame) >= wire.FullFrameBytes {
 		o.send()
 	}
 	o.mu.Unlock()

@@ -61,7 +61,7 @@ func (c *client) readLarge(req *wire.Request, arrival shard.Instant) (sent bool,
 
 // send gives an answer a frame of its own.
 func (c *client) send(out *wire.Response) error {
-	return c.conn.Send(out.Append(make([]byte, 0, answerBytes(out))))
+	return c.conn.Send(out.Suit(c.level).Append(make([]byte, 0, answerBytes(out))))
 }
 
 // answerBytes is about the size of a read's answer.

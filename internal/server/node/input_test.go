@@ -41,7 +41,12 @@ func noError(t *testing.T, err error) {
 
 func dialRaw(t *testing.T, addr string) rawClient {
 	t.Helper()
-	hello := fmt.Sprintf(`{"kind":"client","versions":{"oldest":3,"newest":%d}}`, wire.Spoken().Newest)
+	return dialRawAt(t, addr, shard.NewestLevel)
+}
+
+func dialRawAt(t *testing.T, addr string, level shard.Level) rawClient {
+	t.Helper()
+	hello := fmt.Sprintf(`{"kind":"client","level":%d,"versions":{"oldest":3,"newest":%d}}`, level, wire.Spoken().Newest)
 	conn, err := net.Dial("tcp", addr)
 	noError(t, err)
 	t.Cleanup(func() { conn.Close() })

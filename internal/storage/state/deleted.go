@@ -115,7 +115,7 @@ func (sc *scanner) gatherLive(t *table, h *hider) (erased bool) {
 		case !row.Exists():
 			return true
 		case h != nil && h.inActive(row.Key):
-			return sc.effort.spend(1) && sc.effort.pass()
+			return sc.effort.spend(rowsIn(row.Key)) && sc.effort.pass(row.Key)
 		}
 		sc.overlay = append(sc.overlay, sc.arena.keepRow(row))
 		return room.spend(&row)
@@ -138,10 +138,10 @@ func (sc *scanner) offerUnhidden(it *reading, h *hider) error {
 			continue
 		}
 		h.hidden++
-		if !sc.effort.spend(1) {
+		if !sc.effort.spend(rowsIn(key)) {
 			return ErrOnDisk
 		}
-		if !sc.effort.pass() {
+		if !sc.effort.pass(key) {
 			return errStopped
 		}
 	}

@@ -10,6 +10,12 @@ const (
 	mostPageBlocks = 512
 )
 
+// rowsIn returns how many rows a deleted one counts as. Only the key of a long member is more than one.
+func rowsIn(key []byte) int {
+	const bytesPerRow = 4 << 10
+	return 1 + len(key)/bytesPerRow
+}
+
 // effort notices a scan that passes many deleted rows.
 type effort struct {
 	left  int
@@ -24,11 +30,11 @@ type effort struct {
 var errStopped = errors.New("the scan has passed too many deleted rows")
 
 // pass charges the caller for a deleted or hidden row, and reports whether the scan may go on. No lock may be held.
-func (e *effort) pass() bool {
+func (e *effort) pass(key []byte) bool {
 	if e == nil || e.passed == nil {
 		return true
 	}
-	e.stopped = e.stopped || !e.passed(1)
+	e.stopped = e.stopped || !e.passed(rowsIn(key))
 	return !e.stopped
 }
 

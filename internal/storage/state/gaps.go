@@ -20,7 +20,9 @@ type gapFinder struct {
 }
 
 func (f *gapFinder) pass(key []byte) {
-	if f.passed++; f.passed == 1 {
+	isFirst := f.passed == 0
+	f.passed += rowsIn(key)
+	if isFirst {
 		f.first = append(f.first[:0], key...)
 	} else if f.passed >= longGap {
 		f.last = append(f.last[:0], key...)

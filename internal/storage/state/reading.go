@@ -215,7 +215,7 @@ func (g *reading) passDeleted() bool {
 		switch g.deleted = fromAbove || !g.at.live(e); {
 		case !g.deleted || g.withDeletes:
 			return true
-		case !g.effort.pass():
+		case !g.effort.pass(g.at.key):
 			g.err = errStopped
 		case fromAbove:
 			g.at.seek(g.beyond(e.within(in.part)))

@@ -23,7 +23,7 @@ const (
 	// maxMisfits is how many stretches may find no room before Reclaim gives up.
 	maxMisfits = 8
 	// longerThanAnyKey allows for a stored key's tag, its prefix and an element's name.
-	longerThanAnyKey = 4 * shard.MaxKeyBytes
+	longerThanAnyKey = 4*shard.MaxKeyBytes + shard.MaxMemberBytes
 )
 
 // Needs estimates how much of the disk must stay free.

@@ -215,8 +215,8 @@ func (sc *scanner) gather(active, frozen *table) (erased bool) {
 // goesOn counts a row that gather took, and reports whether it should take another.
 func (sc *scanner) goesOn(room *pageBudget, row shard.Row) bool {
 	if !row.Exists() {
-		sc.spareDeletes--
-		sc.gathered++
+		sc.spareDeletes -= rowsIn(row.Key)
+		sc.gathered += rowsIn(row.Key)
 	}
 	return room.spend(&row) && sc.spareDeletes >= 0
 }

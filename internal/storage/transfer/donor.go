@@ -93,7 +93,7 @@ func (d *Donor) Serve(ctx context.Context, conn net.Conn, pace Pace) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	s := &stream{conn: conn, silence: d.silence}
-	kind, payload, err := s.receive(maxControlFrameBytes)
+	kind, payload, err := s.receive(maxRequestFrameBytes)
 	if err != nil {
 		return err
 	}

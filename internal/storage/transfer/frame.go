@@ -36,6 +36,8 @@ const (
 	// A chunk ends after the record that passes chunkBytes.
 	maxChunkFrameBytes   = chunkBytes + 2*shard.MaxValueBytes
 	maxControlFrameBytes = 8 * shard.MaxKeyBytes
+	// A request's cursor is a stored key, which may hold a member.
+	maxRequestFrameBytes = maxControlFrameBytes + shard.MaxMemberBytes
 	headerBytes          = 5
 	checksumBytes        = 8
 )

@@ -21,12 +21,12 @@ app.conf.result_backend_transport_options = {"global_keyprefix": "{celery}"}
 @app.task(name="count", acks_late=True)
 def count(number):
     db.incr("celery-done")
-    return 2 * number
+    return 2 * number, "x" * 10_000  # A chord keeps each result as a member of a sorted set.
 
 
 @app.task(name="total")
-def total(numbers):
-    return sum(numbers)
+def total(results):
+    return sum(number for number, _ in results)
 
 
 def main():
