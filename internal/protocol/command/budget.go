@@ -64,7 +64,8 @@ type account struct {
 	heldBytes int
 	passed    int // Deleted and hidden rows.
 	abandoned bool
-	outer     *account // The request's own, while this one is a shortcut's.
+	compiled  map[string]bool // The sources of scripts for whose compilation it has paid.
+	outer     *account        // The request's own, while this one is a shortcut's.
 }
 
 // Begin starts a request.

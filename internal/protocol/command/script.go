@@ -151,6 +151,20 @@ func (s *Script) InsistOnWaiting() bool {
 	return !s.runner.Stopped()
 }
 
+// OwesCompilation reports, once for each source, that a request with a whole budget must pay for compiling it even
+// if it is cached. Or else the cache would decide the verdict. A first try has no verdict, and so owes nothing.
+func (s *Script) OwesCompilation() bool {
+	r := s.runner
+	if r.budget.Visits < shard.MaxWriteVisits || r.compiled[string(s.Source)] {
+		return false
+	}
+	if r.compiled == nil {
+		r.compiled = map[string]bool{}
+	}
+	r.compiled[string(s.Source)] = true
+	return true
+}
+
 // Random returns a seed.
 func (s *Script) Random() uint64 { return s.runner.random.Uint64() }
 

@@ -38,6 +38,10 @@ func (in *Interpreter) Run(request *command.Script) {
 		}
 	}()
 	p, cached := in.programs.get(request.Source)
+	owes := request.OwesCompilation()
+	if cached && owes && !request.Spend(p.bytes()/command.BytesPerVisit) {
+		return
+	}
 	if !cached {
 		if p = compile(request.Source, request); p == nil {
 			return

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -303,6 +304,20 @@ func TestLargeProgramsRun(t *testing.T) {
 	}
 }
 
+func TestAScriptCostsTheSameWhetherOrNotItIsCached(t *testing.T) {
+	b, source := newBench(t), "local a "+strings.Repeat("a=1 ", 2000)
+	b.eval(source)
+	first := b.scratch.Spent()
+	b.eval(source)
+	if second := b.scratch.Spent(); second != first {
+		t.Errorf("it cost %d visits, and then %d", first, second)
+	}
+	b.scratch.Evaluate(slices.Repeat(opOf(source), 10), b, 1, walltime.Exactly(testTime))
+	if ten := b.scratch.Spent(); ten > 2*first {
+		t.Errorf("one run cost %d visits, and a transaction of ten %d", first, ten)
+	}
+}
+
 func TestChangesBeforeAnErrorStay(t *testing.T) {
 	reply, effects := newBench(t).eval("redis.call('set','{t}other',1) error('late')")
 	if !strings.Contains(reply, "late") || len(effects) != 1 || string(effects[0].Key) != "{t}other" {
@@ -342,6 +357,7 @@ func BenchmarkLimiter(b *testing.B) {
 		local ttl = redis.call('pttl', KEYS[1])
 		if ttl == -1 then redis.call('expire', KEYS[1], ARGV[2]) ttl = 1000 * ARGV[2] end
 		return {consumed, ttl}`)
+	bench.scratch.Visits = 1000 // As in a primary's step.
 	b.ReportAllocs()
 	for b.Loop() {
 		bench.scratch.Evaluate(ops, bench, 1, walltime.Exactly(testTime))
