@@ -28,6 +28,8 @@ On four busy cores, with four nodes and values of 200 bytes, an `MGET` of 10,000
 Another client's `INCR` in that database waited for at most 15 to 35 ms and 27 to 62 ms. That grows with the keys, so the limit is not 100,000, which would hold up a shard for about half a second.
 It costs something too: values of over 4 MiB together are now refused there, as they are for fewer keys. Clearing a cache is not affected, since django-redis sends `FLUSHDB`, and keyv deletes each page of a `SCAN`.
 
+Database 0 takes the same way when all the keys lie in one shard. It is promised 131,072 keys, so what does not fit [still runs in parts](bugs/very-many-keys-run-in-parts.md).
+
 ## Measured
 
 Four nodes of 256 MiB, a gateway and the clients shared two cores. The values had 200 bytes, and another client sent a `GET` and an `INCR` meanwhile. These are single runs, through the gateway and at a node.

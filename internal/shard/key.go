@@ -13,7 +13,7 @@ const (
 	MaxBatchBytes = 4 << 20
 	MaxBatchKeys  = 1000
 	MaxPageRows   = 10000
-	// MaxDatabaseKeys takes the place of MaxBatchKeys for a read of rows in a numbered database, where a command cannot be split.
+	// MaxDatabaseKeys takes the place of MaxBatchKeys for a read of rows, so that a Redis command need not be split.
 	// It needs Level6.
 	MaxDatabaseKeys = MaxPageRows
 	// MaxPageBytes ends a page of a scan or of the change feed, after the row

@@ -73,13 +73,13 @@ func (r *Request) checkKeys(shards int) *Refusal {
 			return bad
 		}
 	}
-	if len(r.Keys) > 0 && len(r.Keys) <= r.mostKeys(len(r.Queries) > 0) && shard.DatabaseOf(r.Keys[0]) != 0 {
+	if len(r.Keys) > 0 && len(r.Keys) <= r.mostKeys(len(r.Queries) > 0) {
 		return r.checkQueries()
 	}
 	return cmp.Or(checkCount(len(r.Keys)), r.checkQueries())
 }
 
-// mostKeys returns how many the request may have in a numbered database.
+// mostKeys returns how many the request may have.
 func (r *Request) mostKeys(hasQueries bool) int {
 	if r.Verb == Get && !hasQueries {
 		return shard.MaxDatabaseKeys

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 )
 
@@ -59,21 +60,34 @@ func setOfShape(size int, left shape) *memory {
 	return m
 }
 
+// countDraws returns how many members of the set s were drawn, and how often the rarest and the commonest were.
+func countDraws(m *memory, draws int) (drawn, least, most int) {
+	r, counts := new(Runner), map[string]int{}
+	for range draws / 10 {
+		r.Begin(ReadBudget())
+		for _, member := range strings.Split(r.do(m, "srandmember s -10"), "$")[1:] {
+			counts[member]++
+		}
+	}
+	sorted := slices.Sorted(maps.Values(counts))
+	return len(sorted), sorted[0], sorted[len(sorted)-1]
+}
+
 func TestDrawsAreEvenHoweverTheHashesLie(t *testing.T) {
 	const size, each = 500, 200 // A fair count has a standard deviation of 14.
 	for name, left := range shapes {
-		m, r, counts := setOfShape(size, left), new(Runner), map[string]int{}
-		for range size * each / 10 {
-			r.Begin(ReadBudget())
-			for _, member := range strings.Split(r.do(m, "srandmember s -10"), "$")[1:] {
-				counts[member]++
-			}
+		drawn, least, most := countDraws(setOfShape(size, left), size*each)
+		if drawn != size || least < each*6/10 || most > each*14/10 {
+			t.Errorf("%s: %d members were drawn, from %d to %d times", name, drawn, least, most)
 		}
-		sorted := slices.Sorted(maps.Values(counts))
-		least, most := sorted[0], sorted[len(sorted)-1]
-		if len(counts) != size || least < each*6/10 || most > each*14/10 {
-			t.Errorf("%s: %d members were drawn, from %d to %d times", name, len(counts), least, most)
-		}
+	}
+}
+
+func TestDrawsAreEvenAmongManyPagesOfAboutTen(t *testing.T) {
+	const size, each = 500, 200
+	bug := knownbug.Always(t, "draws-are-uneven-among-short-pages", "the rarest")
+	if drawn, least, _ := countDraws(setOfShape(size, pagesLeft(50, 0.1)), size*each); drawn != size || least < each*6/10 {
+		bug.Errorf("%d members were drawn, the rarest %d times", drawn, least)
 	}
 }
 

@@ -45,10 +45,8 @@ func keyCommands() (table []handler) {
 
 // startCall starts a command that hasStep.
 func (c *conn) startCall(cmd *handler, a args) {
-	if c.parser.parted && c.database != 0 && c.server.level() >= shard.Level6 {
-		c.startAtOnce(cmd, a[1])
-	} else if c.parser.parted {
-		c.startInParts(cmd, a[1])
+	if c.parser.parted {
+		c.startWithManyKeys(cmd, a[1])
 	} else if s, bad := c.stepOf(cmd, a.clone()); bad != nil {
 		c.fail(bad)
 	} else if len(s.keys)+len(s.ops) == 0 {

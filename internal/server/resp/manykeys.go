@@ -11,7 +11,7 @@ import (
 
 // MGET, EXISTS, TOUCH, DEL and UNLINK may name more keys than a request has. In database 0 such a command is done in parts, each of which
 // is like a command of its own. So no node sees a large request, and a server holds only the command's bytes and a few parts.
-// For the other databases see manykeysatonce.go, and for the reasons journal/many-keys.md.
+// For keys of one shard see manykeysatonce.go, and for the reasons journal/many-keys.md.
 
 const (
 	// maxPartedKeys is the most keys of such a command.

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cascade-kv/cascade/internal/lab/devcluster"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
@@ -53,11 +55,16 @@ func TestACommandTakesAHundredThousandKeys(t *testing.T) {
 }
 
 // A writer keeps setting the first key and the last together, and each command must find both alike.
-func TestACommandWithManyKeysIsAtomicInANumberedDatabase(t *testing.T) {
+func TestACommandWithManyKeysIsAtomicInOneShard(t *testing.T) {
 	t.Parallel()
-	cluster, keys := startWithGateway(t), manyKeys(shard.MaxDatabaseKeys)
+	cluster := startWithGateway(t)
+	expectAtomic(t, cluster, 3, manyKeys(shard.MaxDatabaseKeys))
+	expectAtomic(t, cluster, 0, keysOfOneTag(shard.MaxDatabaseKeys))
+}
+
+func expectAtomic(t *testing.T, cluster *devcluster.Cluster, database int, keys []string) {
 	writer, stopped := goRedisAt(t, cluster.Nodes[1].RESP).Conn(), make(chan struct{})
-	noError(t, writer.Select(t.Context(), 3).Err())
+	noError(t, writer.Select(t.Context(), database).Err())
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	defer close(stopped)
@@ -74,7 +81,7 @@ func TestACommandWithManyKeysIsAtomicInANumberedDatabase(t *testing.T) {
 	for _, addr := range []string{cluster.Nodes[0].RESP, cluster.Gateways[0].RESP} {
 		for _, mode := range []string{"READONLY", "READWRITE"} {
 			c := dial(t, addr)
-			c.play("SELECT 3 => +OK\n" + mode + " => +OK")
+			c.play(fmt.Sprintf("SELECT %d => +OK\n%s => +OK", database, mode))
 			for range 3 {
 				eventually(t, "the keys are written", func() bool { return c.do("EXISTS %s", keys[0]) == ":1" })
 				values := strings.Fields(strings.Trim(c.withKeys("MGET", keys), "[]"))
@@ -85,6 +92,38 @@ func TestACommandWithManyKeysIsAtomicInANumberedDatabase(t *testing.T) {
 				c.expect("DEL", c.withKeys("DEL", keys), ":2")
 			}
 		}
+	}
+}
+
+func keysOfOneTag(n int) []string {
+	keys := manyKeys(n)
+	for i := range keys {
+		keys[i] = "{t}" + keys[i]
+	}
+	return keys
+}
+
+// entriesOfDelete returns how many entries a DEL of so many keys of one tag makes, whose first and last exist.
+func entriesOfDelete(t *testing.T, count int) shard.Position {
+	f, keys, home := newFake(), keysOfOneTag(count), shard.OfTag([]byte("t"), testShards)
+	_, addr := f.serve(t, Options{Level: atLevel(shard.Level6)})
+	c := dial(t, addr)
+	c.expect("MSET", c.do("MSET %s a %s b", keys[0], keys[count-1]), "+OK")
+	before := f.Applied(home)
+	c.expect("DEL", c.withKeys("DEL", keys), ":2")
+	return f.Applied(home) - before
+}
+
+func TestADeleteOfManyKeysOfOneShardIsOneEntry(t *testing.T) {
+	if entries := entriesOfDelete(t, shard.MaxDatabaseKeys); entries != 1 {
+		t.Errorf("it made %d entries", entries)
+	}
+}
+
+func TestADeleteOfEvenMoreKeysOfOneShardIsOneEntry(t *testing.T) {
+	bug := knownbug.Always(t, "very-many-keys-run-in-parts", "it made")
+	if entries := entriesOfDelete(t, shard.MaxDatabaseKeys+1); entries != 1 {
+		bug.Errorf("it made %d entries", entries)
 	}
 }
 
@@ -136,7 +175,8 @@ func TestADeleteThatFailsHalfwaySaysSo(t *testing.T) {
 }
 
 func TestLargeValuesAreReadInSmallerParts(t *testing.T) {
-	c, value := newFake().connect(t), strings.Repeat("v", 10_000)
+	_, addr := newFake().serve(t, Options{Level: atLevel(shard.Level6)})
+	c, value := dial(t, addr), strings.Repeat("v", 10_000)
 	c.play("SET k " + value + " => +OK")
 	if got := c.withKeys("MGET", slices.Repeat([]string{"k"}, 1500)); strings.Count(got, value) != 1500 {
 		t.Errorf("MGET gave %.100s", got)

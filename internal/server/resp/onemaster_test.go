@@ -10,6 +10,7 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -87,6 +88,18 @@ func TestAClusterClientsReadsAreLinearizableUnlessTheyNameAPosition(t *testing.T
 				}
 			})
 		}
+	}
+}
+
+// A gateway has one port for all clients, so it cannot tell that a nameless one is a cluster client.
+func TestAGatewaysPortShowsAnOutageToANamelessClusterClient(t *testing.T) {
+	bug, f := knownbug.Always(t, "phpredis-cluster-client-at-a-gateway", "has no prefix"), newFake()
+	c := f.connect(t)
+	f.locked(func() {
+		f.intercept = func(*wire.Request) *wire.Refusal { return wire.Refuse(wire.Unavailable, "no answer") }
+	})
+	if got := c.do("SET key 1 NX"); !strings.HasPrefix(got, "-"+outagePrefix) {
+		bug.Errorf("%s has no prefix", got)
 	}
 }
 
