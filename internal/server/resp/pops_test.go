@@ -15,16 +15,23 @@ import (
 
 	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/net/route"
+	"github.com/cascade-kv/cascade/internal/protocol/command"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
-// loseAnswers makes every write end UNKNOWN for some time, and has the first attempts commit or not.
+// pushes reports that a request is an RPUSH. A waiter may be woken in the instant of its reply, so a test must set its faults before that.
+func pushes(req *wire.Request) bool {
+	c := command.Of(&req.Write.Ops[0])
+	return c != nil && c.Name == "rpush"
+}
+
+// loseAnswers makes every write but a push end UNKNOWN for some time, and has the first attempts commit or not.
 func (n *newsCluster) loseAnswers(d time.Duration, commits bool) {
 	end := time.Now().Add(d)
 	n.onWrite(func(req *wire.Request) *wire.Refusal {
-		if time.Now().After(end) {
+		if time.Now().After(end) || pushes(req) {
 			return nil
 		}
 		if commits && !req.Write.Repeat {
@@ -49,8 +56,8 @@ func TestABlockedClientGetsItsValueHoweverLongThePopsOutcomeIsUnknown(t *testing
 					for range workers {
 						waiters, push = append(waiters, block("BRPOP q 0\r\nINCR behind")), push+" job"
 					}
-					c.do("%s", push)
 					n.loseAnswers(time.Minute, commits)
+					c.do("%s", push)
 					time.Sleep(time.Minute + 2*DefaultTimeout)
 					for _, w := range waiters {
 						_ = w.SetDeadline(time.Now().Add(time.Second))
@@ -95,9 +102,9 @@ func TestAPopThatBeganInAnOutageHasAllItsTimeInTheNext(t *testing.T) {
 func TestAPopThatItsShardMayHaveForgottenEndsUnknown(t *testing.T) {
 	blockingTest(t, func(n *newsCluster, _ *Server, c *client, block func(string) *client) {
 		w := block("BRPOP q 0")
+		n.loseAnswers(markLife+time.Second, false)
 		c.play("RPUSH q job => :1")
-		n.loseAnswers(markLife, false)
-		time.Sleep(markLife + 2*DefaultTimeout)
+		time.Sleep(markLife + 3*DefaultTimeout)
 		_ = w.SetDeadline(time.Now().Add(time.Second))
 		w.gets("-UNKNOWN...")
 	})
@@ -141,15 +148,15 @@ func TestAValueThatIsPoppedAsItsClientDiesStaysInItsList(t *testing.T) {
 	bug := knownbug.Limit(t, "pop-for-a-client-that-dies", "the value is gone")
 	blockingTest(t, func(n *newsCluster, _ *Server, c *client, block func(string) *client) {
 		w := block("BLPOP q 0")
-		c.play("RPUSH q job => :1")
 		var died atomic.Bool
-		n.onWrite(func(*wire.Request) *wire.Refusal {
-			if !died.Swap(true) {
+		n.onWrite(func(req *wire.Request) *wire.Refusal {
+			if !pushes(req) && !died.Swap(true) {
 				_ = w.Close()
 				rest()
 			}
 			return nil
 		})
+		c.play("RPUSH q job => :1")
 		time.Sleep(time.Second)
 		if c.do("LLEN q") == ":0" {
 			bug.Error("the value is gone")
