@@ -22,6 +22,7 @@ These are the fullest node's peaks, in times `--memory`, for a thousand puts of 
 - With no borrowing, a flood of 1,000 Redis pipelines of small reads and writes kept the collector running, and was answered at half its old rate in one run. With it, two such floods made 79 to 89% of their old rates, in two alternating runs each.
 - At first any write of 16 KiB was refused. That took in the small writes of pipelines, which a server merges, and `TestFloodThroughRESP` failed in both of two runs. Now the size of the values counts.
 - At first a frame waited for room for at most 3 s, as it does for a place. A crowd then gave up together, and evicted each other as before.
+- The line first counted only a frame that found room as a sign that it moved. A tester then had 110 clients upload 1 MB in 2 s each, and they evicted one another until none was confirmed. Bytes that come in steadily now count too, which `TestSlowButSteadyUploadsEvictNobody` holds.
 - A fixed mark of three quarters would refuse large writes for good on a node whose indexes and request ids fill its heap. So the mark is also at least halfway from the lasting heap to the limit. This was reasoned, and `TestTheLimitGivesWayToWhatLasts` holds it.
 
 **Not tried.** glibc keeps the freed blocks of large values, which is most of the C heap's 30 MiB. A fixed threshold for mapping them apart would give those back, at the price of page faults in each large read.

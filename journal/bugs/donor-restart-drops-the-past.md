@@ -10,6 +10,8 @@ Status: fixed.
 
 **Fix.** `FetchPast` goes on with the next source, from where it had come to, and the donor's loss no longer cancels it. The log is still lost if the first new copies themselves restart during that fetch.
 
+At first nothing ended that fetch, and a tester showed writes waiting 13 s for a replacement that had all the rows, and was fetching old log from a frozen donor. It now ends as soon as writes wait for the copy.
+
 **Cost.** None without a fault.
 
-**Test.** `TestThePastGoesOnFromAnotherSource`.
+**Tests.** `TestThePastGoesOnFromAnotherSource` and `TestThePastGivesWayOnceWritesWait`.

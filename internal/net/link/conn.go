@@ -127,6 +127,8 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 		c.thick = len(c.in) > thinBytes
 		if c.spareChunk(); cap(c.in) <= chunkBytes {
 			c.accountForInput(0)
+		} else {
+			c.heldIn.noteArrived(len(c.in))
 		}
 	}
 }

@@ -13,6 +13,9 @@ import (
 // progressBytes is how much a connection must move to count as no slower than a new one.
 const progressBytes = 1 << 20
 
+// steadyBytes is how much of a large frame must arrive to show that it is getting through.
+const steadyBytes = 16 << 10
+
 // lingerShare is the part of the limit that evicted frames may take on top of it.
 const lingerShare = 4
 
@@ -37,7 +40,7 @@ type Holdings struct {
 	mu        sync.Mutex
 	total     int
 	lingering int
-	movedAt   time.Time // When a frame last found room without evicting another.
+	movedAt   time.Time // When a frame last found room without evicting another, or came in steadily.
 	line      list.List // Of *holding, slowest first.
 }
 
@@ -78,6 +81,10 @@ type holding struct {
 	placed  bool
 	evicted atomic.Bool
 	ousted  chan struct{} // Closed at the eviction. Only a reader's holding has one, and only its bytes linger.
+
+	// The reader's own, for its large frame.
+	grownAt time.Time
+	arrived int // As last noted.
 
 	// Under all.mu.
 	place        *list.Element
@@ -121,9 +128,23 @@ func (h *holding) grow(bytes int) bool {
 	if all.total-h.bytes+bytes <= all.limit {
 		all.movedAt = time.Now()
 	}
-	h.counted = true
+	h.counted, h.grownAt, h.arrived = true, time.Now(), 0
 	all.update(h, bytes, 0)
 	return !h.evicted.Load()
+}
+
+// noteArrived takes the bytes that a large frame has so far. One that comes in steadily is getting through, and keeps the line
+// waiting. What lay in its socket already says nothing, and a frame that has taken longUpload gives way however steady it is.
+func (h *holding) noteArrived(bytes int) {
+	if h.all == nil || bytes-h.arrived < steadyBytes {
+		return
+	}
+	h.arrived = bytes
+	if age := time.Since(h.grownAt); age > placesStuckAfter/4 && age < longUpload {
+		h.all.mu.Lock()
+		defer h.all.mu.Unlock()
+		h.all.movedAt = time.Now()
+	}
 }
 
 // waitFor returns how long the first reader in line should wait for room, or zero if it goes on. It needs all.mu.

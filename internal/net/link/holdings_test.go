@@ -3,6 +3,8 @@ package link
 import (
 	"encoding/binary"
 	"net"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -124,6 +126,35 @@ func TestLargeFramesWaitInLineAndEvictNobody(t *testing.T) {
 		_, served, peak := crowdOf(t, NewHoldings(room*frameBytes), clients, frameBytes, 0)
 		if time.Sleep(time.Second); served.Load() != clients || peak.Load() > room {
 			t.Errorf("%d of %d were served, with %d in memory at once", served.Load(), clients, peak.Load())
+		}
+	})
+}
+
+func TestSlowButSteadyUploadsEvictNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frameBytes, room, clients, pieces = 1 << 19, 4, 12, 20
+		held, frame := NewHoldings(room*frameBytes), append(binary.BigEndian.AppendUint32(nil, frameBytes), make([]byte, frameBytes)...)
+		var arrived atomic.Int32
+		var all sync.WaitGroup
+		for range clients {
+			client, server := net.Pipe()
+			c := NewConn(server)
+			all.Go(func() {
+				serveCounted(held, c, func() {
+					if _, err := c.ReadFrame(); err == nil {
+						arrived.Add(1)
+					}
+				})
+			})
+			all.Go(func() {
+				for piece := range slices.Chunk(frame, frameBytes/pieces) {
+					time.Sleep(2 * time.Second / pieces)
+					_, _ = client.Write(piece)
+				}
+			})
+		}
+		if all.Wait(); arrived.Load() != clients {
+			t.Errorf("%d of %d frames arrived", arrived.Load(), clients)
 		}
 	})
 }

@@ -22,6 +22,8 @@ const (
 	// A large frame waits for room for as long as some has come free that lately.
 	maxPlaceWait     = 3 * time.Second
 	placesStuckAfter = 500 * time.Millisecond
+	// longUpload is half of a Go client's default timeout, so that those behind a slow frame have time left.
+	longUpload = 7500 * time.Millisecond
 )
 
 // For faults.go.

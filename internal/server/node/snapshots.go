@@ -160,7 +160,7 @@ func (s *snapshots) download(ctx context.Context, id shard.ID, donor shard.NodeI
 	for retries := 0; ; retries++ {
 		at, err := fetch(ctx, s.dialer(donor), by.begin, id, atLeast, received, allow)
 		if err == nil && !by.measures && s.node.layout.Load().Arriving(id, s.node.ID) && s.node.urgency(id, s.node.ID) != core.Urgent {
-			s.fetchPast(id, donor, at, s.pacer(s.ctx, id, began, count))
+			s.fetchPast(id, donor, at, began, count)
 		}
 		if !errors.Is(err, transfer.ErrBusy) || retries == busyRetries {
 			return err
@@ -194,7 +194,7 @@ func (s *snapshots) dialer(donor shard.NodeID) transfer.Dial {
 }
 
 // fetchPast gives a new copy the log before its snapshot. The nodes that have it may be about to go, and change feeds still read it.
-func (s *snapshots) fetchPast(id shard.ID, donor shard.NodeID, snapshot shard.Point, received func(int)) {
+func (s *snapshots) fetchPast(id shard.ID, donor shard.NodeID, snapshot shard.Point, began time.Time, count *atomic.Int64) {
 	n := s.node
 	var config shard.Config
 	n.engine.step(func(c *core.Core) { config = c.Config(id) })
@@ -203,8 +203,10 @@ func (s *snapshots) fetchPast(id shard.ID, donor shard.NodeID, snapshot shard.Po
 	for _, source := range sources {
 		dials = append(dials, s.dialer(source))
 	}
-	// It outlasts the snapshot's context, which ends with the donor.
-	if err := transfer.FetchPast(s.ctx, dials, n.log, id, snapshot, n.admitPast, received); err != nil && s.ctx.Err() == nil {
+	// It outlasts the donor, but no write waits for it.
+	ctx, stop := untilUrgent(s.ctx, func() core.Urgency { return n.urgency(id, n.ID) })
+	defer stop()
+	if err := transfer.FetchPast(ctx, dials, n.log, id, snapshot, n.admitPast, s.pacer(ctx, id, began, count)); err != nil && s.ctx.Err() == nil {
 		n.Logger.Info("a new copy's log starts at its snapshot", "shard", id, "sources", sources, "reason", err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/protocol/syncset"
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/storage/transfer"
+	"github.com/cascade-kv/cascade/internal/sys/clock"
 	"github.com/cascade-kv/cascade/internal/wire"
 )
 
@@ -18,6 +19,20 @@ const maxUrgentFetches = 8
 func (n *node) urgency(id shard.ID, taker shard.NodeID) (urgency core.Urgency) {
 	n.engine.step(func(c *core.Core) { urgency = c.Urgency(id, taker) })
 	return urgency
+}
+
+// untilUrgent returns a context that ends once writes wait for a copy.
+func untilUrgent(parent context.Context, urgency func() core.Urgency) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	go func() {
+		defer cancel()
+		for urgency() != core.Urgent {
+			if clock.Sleep(ctx, syncset.RoundEvery) != nil {
+				return
+			}
+		}
+	}()
+	return ctx, cancel
 }
 
 // paceOf returns the pace at which a node takes snapshots. One for which writes wait
