@@ -3,6 +3,20 @@
 Each table here ran two builds in turn, to show what the changes between them cost or gained. [The manual](../docs/performance.md) has the terms, the machine and the newest figures.
 Times are in milliseconds, and the newest comparison comes first.
 
+## The fixes of scripts, order, memory and gateways
+
+`41637227` has those fixes, and the limit on intake. Both builds ran `cascade bench` on a quiet machine of 32 vCPUs, for 5 to 12 s a case. The host kept the newer build's processors waiting for 56, 98 and 5 s, and the older one's for 15, 11 and 24 s.
+
+| Case | `f1b2a065` | `41637227` |
+|---|---|---|
+| `--slice`: excess lag p99 | 1.8, 3.6, 2.5 | 3.1, 5.4, 2.9 |
+| `--slice`: server cores | 9.8, 12.1, 9.2 | 10.1, 13.3, 9.1 |
+| 1,500 clients and 60,000 reads a second through a gateway: read p99 | 2.7, 2.8, 2.9 | 2.9, 3.0, 2.8 |
+| 256 writers: thousands of writes a second | 75, 77, 84 | 70, 66, 76 |
+| Eight writers of 500 KB: writes a second | 407, 426, 430 | 490, 446, 481 |
+
+The newer build had more lag and about a tenth fewer small writes in each of the three pairs, also in the last, when its host was the quieter. Neither was traced. Large writes gained, probably since a frame is now allocated once.
+
 ## The limit on intake, and small frames
 
 `c971d794` has those changes, and `f1b2a065` lacks them. These are thousands of durable writes a second on 86 shards, with Valkey's of the same run in brackets.

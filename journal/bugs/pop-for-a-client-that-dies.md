@@ -1,6 +1,6 @@
 # A value is lost if its client or server dies while the pop commits
 
-Status: a limit.
+Status: open.
 
 **Found by** reading the design of [commands that block](../blocking.md).
 
@@ -9,5 +9,7 @@ Status: a limit.
 **Cause.** The pop is a committed write, and the Redis protocol has no acknowledgement of a reply.
 
 **The attempts.** [Pushing the value back](../popped-values.md#a-client-that-dies-the-attempts) was built, and brought deleted data back. For a server's death, [no fix is possible](../popped-values.md#a-server-that-dies-why-nothing-helps).
+
+For a client's death, a pop that only reserves its value until the reply has been sent was not built, so this stays open.
 
 **Test.** `TestAValueThatIsPoppedAsItsClientDiesStaysInItsList`, which is expected to fail.

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The new generation followed only the bases of that moment.
 
-**Fix.** It also follows the ends of the archive's logs. A single backup cannot know of a later loss, which the manual now says.
+**Fix.** It also follows the ends of the archive's logs. For a single backup, [the bug is still open](backup-starts-below-a-later-loss.md).
 
 **Test.** `TestARestoreToBeforeAnAcceptedLossStartsAboveThatLoss`.
 

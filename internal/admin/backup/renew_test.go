@@ -9,6 +9,7 @@ import (
 	"github.com/cascade-kv/cascade/internal/cluster/survey"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster"
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 	"github.com/cascade-kv/cascade/internal/net/auth"
 	"github.com/cascade-kv/cascade/internal/net/route"
 	"github.com/cascade-kv/cascade/internal/shard"
@@ -117,5 +118,14 @@ func TestARestoreToBeforeAnAcceptedLossStartsAboveThatLoss(t *testing.T) {
 	must(t, s.chooseBases())
 	if got := s.manifest.renewedGeneration(); got <= lost || s.replays[0].Log != 1 {
 		t.Errorf("it starts generation %d, from log %d", got, s.replays[0].Log)
+	}
+}
+
+func TestARestoredBackupStartsAboveALaterAcceptedLoss(t *testing.T) {
+	const lost = shard.Generation(18) // As after a loss of power, with a node silent.
+	bug := knownbug.Always(t, "backup-starts-below-a-later-loss", "below the old cluster's")
+	backup := Manifest{Shards: []*Part{{Position: 1}}}
+	if got := backup.renewedGeneration(); got <= lost {
+		bug.Errorf("it starts generation %d, below the old cluster's", got)
 	}
 }

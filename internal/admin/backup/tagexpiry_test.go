@@ -62,6 +62,9 @@ func expire(t *testing.T, c *Cluster, p *TagPlan, key string, fields ...command.
 	}
 	position, err := c.commit(t.Context(), []shard.Op{op})
 	must(t, err)
+	if timeOf(t, c) >= at {
+		t.Skip("the machine stalled, so the write itself may have deleted the key")
+	}
 	p.listedAt, p.versions[key] = position, position
 	awaitThat(t, "the expiry is logged", func() bool {
 		rows, _, err := c.get(t.Context(), 0, []byte(key))

@@ -3,9 +3,8 @@
 package strain
 
 import (
+	"context"
 	"errors"
-	"fmt"
-	"os"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -63,27 +62,37 @@ func (b *background) finish() {
 	}
 }
 
-// watchMemory returns a function that gives the most that any of some nodes has had resident since.
-// The kernel keeps that peak, so a node that is too busy to answer does not pass for small.
+// watchMemory returns a function that ends the watch, and gives the most that any of the nodes has had resident.
+// The kernel keeps each run's peak, so a node that is too busy to answer does not pass for small. It is sampled for the sake of runs that end.
 func (r *rig) watchMemory(nodes ...*devcluster.Node) func() uint64 {
-	const resetPeak = "5"
-	for _, n := range nodes {
-		if n.Alive() {
-			r.must(os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", n.PID()), []byte(resetPeak), 0))
+	ctx, stop := context.WithCancel(r.t.Context())
+	peak := make(chan uint64, 1)
+	go func() {
+		var most uint64
+		for last := false; !last; {
+			last = bench.Sleep(ctx, 5*poll) != nil
+			for _, n := range nodes {
+				bytes, _ := peakOf(n.Process) // It may be down.
+				most = max(most, bytes)
+			}
 		}
-	}
-	return func() (most uint64) {
-		for _, n := range nodes {
-			most = max(most, r.peakOf(n.Process))
+		peak <- most
+	}()
+	return func() uint64 {
+		stop()
+		most := <-peak
+		if most == 0 {
+			r.t.Error("no node's memory could be read")
 		}
 		return most
 	}
 }
 
-func (r *rig) peakOf(p *devcluster.Process) uint64 {
+func peakOf(p *devcluster.Process) (uint64, error) {
 	process, err := procfs.NewProc(p.PID())
-	r.must(err)
+	if err != nil {
+		return 0, err
+	}
 	status, err := process.NewStatus()
-	r.must(err)
-	return status.VmHWM
+	return status.VmHWM, err
 }

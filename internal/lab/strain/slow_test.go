@@ -68,7 +68,8 @@ func (r *rig) wantWithinMemory(n *devcluster.Node) uint64 {
 
 // mostResident returns the most bytes that a process has had, and logs them.
 func (r *rig) mostResident(p *devcluster.Process) uint64 {
-	most := r.peakOf(p)
+	most, err := peakOf(p)
+	r.must(err)
 	r.t.Logf("%s had at most %d MiB resident, %.2f times --memory", p.Name, most>>20, float64(most)/slowMemory)
 	return most
 }

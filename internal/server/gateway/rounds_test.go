@@ -58,22 +58,26 @@ func nextAnswers(t *testing.T, conn *link.Conn) (answers []wire.Response) {
 	return answers
 }
 
-// lengthen opens a round that has lasted for some time, as if the last one had ended just before it.
-func (r *rounds) lengthen(age time.Duration) {
-	r.began.Store(int64(clock.Now().Add(-age)))
-	r.rested.Add(-int64(age))
+// lengthen opens a round that has lasted for some time, and that began with some strain.
+func (r *rounds) lengthen(age, strain time.Duration) {
+	began := clock.Now().Add(-age)
+	r.began.Store(int64(began))
+	r.rested.Store(int64(began.Add(strain)))
 }
 
 func TestAPauseRefusesNothingAndALastingOverloadDoes(t *testing.T) {
 	c, client := strandedClient(t)
 	rounds := c.answers.rounds
 	// The first read of a turn goes on, and so does a feed. The gateway answers Revise itself.
+	var strain time.Duration
 	for _, want := range [][]wire.CallID{nil, {2, 4}} {
-		rounds.lengthen(time.Minute)
+		rounds.lengthen(time.Minute, strain)
 		if err := c.takeTurn(frameOf(wire.Get, wire.Get, wire.Listen, wire.Get, wire.Revise)); err != nil {
 			t.Fatal(err)
 		}
+		ending := clock.Now()
 		rounds.end()
+		strain = rounds.strain(ending) // The next round follows at once, however long the test takes.
 		var refused []wire.CallID
 		for _, answer := range nextAnswers(t, client) {
 			if answer.Refusal == route.GatewayBusy {
@@ -89,8 +93,7 @@ func TestAPauseRefusesNothingAndALastingOverloadDoes(t *testing.T) {
 	if rounds.overloaded(clock.Now()) {
 		t.Error("the gateway refuses with no round open")
 	}
-	rounds.lengthen(time.Minute)
-	rounds.rested.Add(-int64(2 * toleratedStrain))
+	rounds.lengthen(time.Minute, rounds.strain(clock.Now().Add(2*toleratedStrain)))
 	if rounds.overloaded(clock.Now()) {
 		t.Error("the gateway still refuses after a rest")
 	}

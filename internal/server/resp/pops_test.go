@@ -145,7 +145,7 @@ func TestAWriteBehindARefusedBlockingPopIsNotAttempted(t *testing.T) {
 }
 
 func TestAValueThatIsPoppedAsItsClientDiesStaysInItsList(t *testing.T) {
-	bug := knownbug.Limit(t, "pop-for-a-client-that-dies", "the value is gone")
+	bug := knownbug.Always(t, "pop-for-a-client-that-dies", "the value is gone")
 	blockingTest(t, func(n *newsCluster, _ *Server, c *client, block func(string) *client) {
 		w := block("BLPOP q 0")
 		var died atomic.Bool
