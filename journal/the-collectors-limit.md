@@ -23,6 +23,7 @@ These are the fullest node's peaks, in times `--memory`, for a thousand puts of 
 - At first any write of 16 KiB was refused. That took in the small writes of pipelines, which a server merges, and `TestFloodThroughRESP` failed in both of two runs. Now the size of the values counts.
 - At first a frame waited for room for at most 3 s, as it does for a place. A crowd then gave up together, and evicted each other as before.
 - The line first counted only a frame that found room as a sign that it moved. A tester then had 110 clients upload 1 MB in 2 s each, and they evicted one another until none was confirmed. Bytes that come in steadily now count too, which `TestSlowButSteadyUploadsEvictNobody` holds.
+- At 128 MiB the mark lay only about 10 MiB above the lasting heap, and a tester had 1 to 5% of a light load's large values refused. Asking for 24 MiB more left three refusals in a run, so a burst must also show in two collections in a row.
 - A fixed mark of three quarters would refuse large writes for good on a node whose indexes and request ids fill its heap. So the mark is also at least halfway from the lasting heap to the limit. This was reasoned, and `TestTheLimitGivesWayToWhatLasts` holds it.
 
 **Not tried.** glibc keeps the freed blocks of large values, which is most of the C heap's 30 MiB. A fixed threshold for mapping them apart would give those back, at the price of page faults in each large read.

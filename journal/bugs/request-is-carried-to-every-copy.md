@@ -16,6 +16,6 @@ have been replaced without answering it. The reason says so, and a router behind
 | Send a suspect alone, to tell it from those that shared its connection | A node's death breaks every connection, so that tells nothing. Not built. |
 | **Give up after three** | Chosen. A deadly request can still take three servers, and more if its caller repeats it. |
 
-A read that has met two failures waits 20 ms before its next attempt, so that one fault cannot count as three. Requests that share all three failures with a deadly one fail with it.
+A read that has met two failures waits half a second before its next attempt, so that one fault cannot count as three. At first that was 20 ms, and a tester failed about 70 harmless reads in ten rounds by killing three followers 50 ms apart. `TestAReadOutlivesNodesThatAreStoppedInTurn` holds that case. Requests that share all three failures with a deadly one fail with it.
 
 Tests: `TestAReadThatKillsEachNodeIsNotTakenToAll`, `TestAReadOutlivesTwoDeathsInARow`, `TestAWriteThatHangsEachPrimaryIsNotTakenToAll` and `TestARequestThatAnotherRouterSuspectsIsNotSentAgain`.

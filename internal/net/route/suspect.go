@@ -16,8 +16,8 @@ import (
 const (
 	// maxFailuresSeen is more than a failover takes, even one whose first successor dies too.
 	maxFailuresSeen = 3
-	// sameFaultWithin is how long a read waits before it risks the last of those. The ends of connections that one fault has broken arrive meanwhile.
-	sameFaultWithin = 20 * time.Millisecond
+	// sameFaultWithin is how long a read waits before it risks the last of those. The nodes of a machine or a rack that is being stopped die meanwhile.
+	sameFaultWithin = 500 * time.Millisecond
 	// suspected ends the reason of such a call. A router that gets it from a gateway or a forwarder does not try again either.
 	suspected = "; it is not sent again, in case it is the cause"
 )

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -46,6 +47,25 @@ func TestAReadOutlivesTwoDeathsInARow(t *testing.T) {
 		r := f.dial(t, Options{})
 		f.poison(2)
 		must(t, r, get("poison"))
+	})
+}
+
+// Each node that has the read is the next to be stopped, until the stops end.
+func TestAReadOutlivesNodesThatAreStoppedInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newVirtualCluster(t)
+		r, end := f.dial(t, Options{}), time.Now().Add(300*time.Millisecond)
+		for _, n := range f.nodes {
+			n.behave(func(req *wire.Request, _ *wire.Response) bool {
+				if req.Verb != wire.Get || time.Now().After(end) {
+					return true
+				}
+				n.behave(silent)
+				go n.kill()
+				return false
+			})
+		}
+		must(t, r, get("k"))
 	})
 }
 

@@ -9,6 +9,8 @@ const (
 	overshootShare = 12
 	// leastGarbage is the room that the collector gets however full the heap is.
 	leastGarbage = 8 << 20
+	// leastBurst is more than a few large writes and their flush add to the live heap of a small node.
+	leastBurst = 24 << 20
 	// What every collection has found in use for one or two of these periods is lasting, and no burst.
 	lastingPeriod = 3 * time.Second
 )
@@ -27,6 +29,7 @@ type budget struct {
 
 	periodBegan        time.Time
 	least, leastBefore int64 // Of the live heap, in this period and in the one before.
+	wasHigh            bool  // The last sample was that of a burst. It takes two in a row to be short.
 }
 
 // judge returns the limit until the next collection, and whether the process is short.
@@ -39,7 +42,8 @@ func (b *budget) judge(u usage, now time.Time) (limit int64, short bool) {
 
 	limit = max(b.roomBeside(max(programBytes+b.unmanaged, u.unmanaged)), withGarbage(lasting))
 	// Refusing writes frees nothing that lasts, so a heap that is full of that still has room for some.
-	short = u.live > max(limit/4*3, (lasting+limit)/2)
+	high := u.live > max(limit/4*3, (lasting+limit)/2, lasting+leastBurst)
+	short, b.wasHigh = high && b.wasHigh, high
 	if u.unmanaged > 0 { // A burst's garbage may borrow what the caches have yet to fill.
 		limit = max(limit, min(withGarbage(u.live), b.roomBeside(u.unmanaged)))
 	}

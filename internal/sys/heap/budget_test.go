@@ -23,7 +23,7 @@ func TestNoisySamplesRaiseNoLimit(t *testing.T) {
 		now = now.Add(20 * time.Millisecond)
 		high := i%10 != 0
 		live := map[bool]int64{false: 80 * mib, true: 174 * mib}[high]
-		if limit, short := b.judge(usage{live: live}, now); limit != usual || short != high {
+		if limit, short := b.judge(usage{live: live}, now); limit != usual || short != (i%10 > 1) {
 			t.Fatalf("with %d MiB live, the limit is %d MiB, and short is %v", live/mib, limit/mib, short)
 		}
 	}
@@ -32,8 +32,8 @@ func TestNoisySamplesRaiseNoLimit(t *testing.T) {
 func TestABurstBorrowsOnlyWhatTheCachesLeave(t *testing.T) {
 	const unmanaged = 60 * mib
 	b, now, usual := smallNode()
-	if limit, short := b.judge(usage{live: 174 * mib, unmanaged: unmanaged}, now); limit <= usual || limit+unmanaged > b.bytes || !short {
-		t.Errorf("the limit is %d MiB, and short is %v", limit/mib, short)
+	if limit, _ := b.judge(usage{live: 174 * mib, unmanaged: unmanaged}, now); limit <= usual || limit+unmanaged > b.bytes {
+		t.Errorf("the limit is %d MiB", limit/mib)
 	}
 }
 
@@ -45,6 +45,16 @@ func TestTheLimitGivesWayToWhatLasts(t *testing.T) {
 	}
 	if limit, short := b.judge(usage{live: live}, now); limit < live+leastGarbage || short {
 		t.Errorf("the limit is %d MiB, and short is %v", limit/mib, short)
+	}
+}
+
+func TestAFewLargeWritesMakeNoSmallNodeShort(t *testing.T) {
+	b, now := &budget{bytes: 128 * mib, unmanaged: 20 * mib}, time.Unix(0, 0)
+	for i := range 100 {
+		now = now.Add(time.Second)
+		if _, short := b.judge(usage{live: 50*mib + int64(i%2)*16*mib}, now); short && i > 10 {
+			t.Fatal("it is short")
+		}
 	}
 }
 
