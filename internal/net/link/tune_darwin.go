@@ -20,6 +20,9 @@ func tuneLongLink(net.Conn) {}
 
 func expectBursts(net.Conn) {}
 
+// LimitUnsent does nothing, since the socket's buffer is small anyway.
+func LimitUnsent(net.Conn, int) {}
+
 func unacknowledged(fd uintptr) int {
 	bytes, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NWRITE)
 	return bytes

@@ -116,3 +116,8 @@ func setOptions(nc net.Conn, set func(fd int)) {
 		}
 	}
 }
+
+// LimitUnsent makes a write wait while the kernel holds so many bytes that it has yet to send.
+func LimitUnsent(nc net.Conn, bytes int) {
+	withSocket(nc, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
+}

@@ -55,8 +55,8 @@ func (c *conn) block(a args) {
 	}
 	b := &blocked{conn: c, step: c.commandStep(call)}
 	b.step.reply, b.step.blockingPop = b.takeReply, len(b.step.ops) > 0
-	if !b.try(!c.onlyInHand()) { // A pipeline must get all its replies, and a null one would be untrue without a try.
-		b.awaitClose()
+	if !b.try() {
+		b.refuseAtClose()
 		return
 	}
 	if !b.empty {
@@ -101,7 +101,7 @@ func (b *blocked) retryUntil(deadline time.Time, id shard.ID, name string) {
 			return
 		}
 		c.server.backend.session.Observe(id, calledAt) // A read must not ask a copy that has yet to hear of the change.
-		if !b.try(false) {
+		if !b.try() {
 			b.leaveRoom(0)
 			b.awaitClose()
 			return
@@ -125,8 +125,8 @@ func (b *blocked) leaveRoom(poppedAt shard.Position) {
 
 // pin returns a call that means the same at every try. If it cannot, it has replied with why.
 func (c *conn) pin(call command.Call) (_ command.Call, pinned bool) {
-	if call.Has(command.Reads) {
-		c.settle() // So that it shares no entry with the writes before it.
+	if call.Has(command.Reads) || c.flow.mix.forwards {
+		c.settle() // So that it shares no entry with the writes before it. A pop would share the fate of their messages.
 	}
 	query, needed := call.Pinning()
 	if !needed {
@@ -139,12 +139,12 @@ func (c *conn) pin(call command.Call) (_ command.Call, pinned bool) {
 	return call, pinned
 }
 
-// try writes the reply, unless the keys are empty. It does nothing if it would pop while the server stops, unless it must.
-func (b *blocked) try(must bool) (tried bool) {
+// try writes the reply, unless the keys are empty. It does nothing if it would pop while the server stops.
+func (b *blocked) try() (tried bool) {
 	c := b.conn
 	b.empty, b.position = false, 0
 	if b.step.blockingPop {
-		if !c.server.pops.enter(must) {
+		if !c.server.pops.enter() {
 			return false
 		}
 		defer func() { c.server.pops.leave(!b.empty && b.position != 0) }()
@@ -158,6 +158,21 @@ func (b *blocked) try(must bool) (tried bool) {
 func (b *blocked) awaitClose() {
 	b.await(time.Time{})
 	b.giveUp()
+}
+
+// refuseAtClose is awaitClose for a pop that has had no try, so that a null reply might be untrue. A pipeline must still get all its replies.
+func (b *blocked) refuseAtClose() {
+	c := b.conn
+	if c.onlyInHand() {
+		b.awaitClose()
+		return
+	}
+	c.settle()
+	b.await(time.Time{})
+	if !c.done {
+		c.fenceAll(fenceBehind(errStopping))
+		c.fail(errStopping)
+	}
 }
 
 // takeReply leaves the room before it writes, since the client may be slow to take a large reply.

@@ -105,6 +105,8 @@ func (f *flow) busy() bool { return len(f.queue) > 0 }
 func (c *conn) enqueue(j *job) {
 	if c.order == acrossShards {
 		c.awaitOrder(j)
+	} else {
+		c.awaitMessages(j)
 	}
 	p := &ticket{onlyJob: [1]*job{j}}
 	p.jobs = p.onlyJob[:]

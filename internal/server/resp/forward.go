@@ -2,6 +2,7 @@ package resp
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,6 +34,26 @@ func (t *transaction) setMessagesAside(shards int) {
 			s.forwarded, s.ops = &s.ops[0], []shard.Op{{Kind: shard.OpCheck, Key: shard.KeyIn(t.shard, shards)}}
 			t.forwards++
 		}
+	}
+}
+
+// mayForward reports that the job may come to publish in other shards than its own.
+func (j *job) mayForward() bool {
+	if j.transaction != nil && j.transaction.forwards > 0 {
+		return true
+	}
+	for i := range j.step.ops {
+		if op := &j.step.ops[i]; op.Kind == shard.OpCommand && op.Number&shard.ForwardsMessages != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitMessages keeps the order within each shard. A job that may publish to any does not run beside the jobs of another.
+func (c *conn) awaitMessages(j *job) {
+	if m := c.flow.mix.with(j); m.spread && m.forwards {
+		c.settle()
 	}
 }
 
@@ -92,9 +113,8 @@ func (l *lane) forwardMessages(jobs []*job) {
 	}
 	if err := shards.Wait(); err != nil {
 		doubt := wire.Refuse(wire.Unknown, "the writes were made, but their messages may not have been published: %v", err)
-		for _, m := range all {
-			m.of.result = result{refusal: doubt}
-		}
+		// The writes behind it in the entry share the outcome, as in any outage, so that none succeeds behind a failure.
+		(&result{refusal: doubt}).deal(jobs[slices.Index(jobs, all[0].of):])
 	}
 }
 

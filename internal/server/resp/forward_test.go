@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cascade-kv/cascade/internal/shard"
 	"github.com/cascade-kv/cascade/internal/wire"
@@ -59,15 +60,45 @@ func TestATransactionOrScriptInADatabasePublishesToAnyChannel(t *testing.T) {
 
 func TestAWriteWhoseMessageCannotBePublishedSaysSo(t *testing.T) {
 	blockingTest(t, func(n *newsCluster, _ *Server, c *client, _ func(string) *client) {
-		n.onWrite(func(req *wire.Request) *wire.Refusal {
-			if req.Write.Ops[0].Kind == shard.OpPublish {
-				return wire.Refuse(wire.Unavailable, "down")
-			}
-			return nil
-		})
+		n.refuseMessages()
 		c.play(`
 			SELECT 1 => +OK
 			EVAL "redis.call('incr','n') redis.call('publish','` + foreignChannel() + `',1)" 0 => -UNKNOWN the writes were made...
 			GET n    => '1'`)
+	})
+}
+
+// refuseMessages fails every write that starts with a message.
+func (n *newsCluster) refuseMessages() {
+	n.onWrite(func(req *wire.Request) *wire.Refusal {
+		if req.Write.Ops[0].Kind == shard.OpPublish {
+			return wire.Refuse(wire.Unavailable, "down")
+		}
+		return nil
+	})
+}
+
+func TestNoWriteSucceedsBehindAScriptWhoseMessageIsInDoubt(t *testing.T) {
+	script := `EVAL "redis.call('publish','` + foreignChannel() + `',1)" 0 => -UNKNOWN...`
+	blockingTest(t, func(n *newsCluster, _ *Server, c *client, _ func(string) *client) {
+		n.refuseMessages()
+		c.play("SELECT 1 => +OK\nRPUSH q job => :1")
+		c.playAtOnce("INCR before => :1\n" + script + "\nINCR behind => -UN...")
+		time.Sleep(time.Second)
+		c.playAtOnce(script + "\nBLPOP q 0 => -UNAVAILABLE...\nLLEN q => :1")
+	})
+}
+
+func TestAForwardedMessageKeepsItsPlaceAmongItsConnections(t *testing.T) {
+	messageTest(t, func(connect func() *client) {
+		c, subscriber, channel := connect(), connect(), foreignChannel()
+		subscriber.pipeline("SUBSCRIBE " + channel)
+		c.play("CS.ORDER SHARD => +OK\nSELECT 1 => +OK")
+		publish := func(n int) string { return fmt.Sprintf("PUBLISH %s %d", channel, n) }
+		script := func(n int) string { return fmt.Sprintf(`EVAL "redis.call('publish','%s',%d)" 0`, channel, n) }
+		c.pipeline("MULTI", "INCR k", publish(1), "EXEC", publish(2), script(3), publish(4), "MULTI", script(5), "INCR k", "EXEC", publish(6))
+		for i := 1; i <= 6; i++ {
+			subscriber.getsSoon(fmt.Sprintf("...'%d']", i))
+		}
 	})
 }

@@ -114,6 +114,7 @@ type mix struct {
 	spread         bool // They are of several shards.
 	writes, strict bool // Some job does, or is.
 	varied         bool // Some job is not a linearizable read.
+	forwards       bool // Some job may publish to any shard.
 }
 
 func (m mix) with(j *job) mix {
@@ -124,6 +125,7 @@ func (m mix) with(j *job) mix {
 	m.writes = m.writes || j.writes()
 	m.strict = m.strict || j.strict()
 	m.varied = m.varied || !j.linearizable
+	m.forwards = m.forwards || j.mayForward()
 	return m
 }
 

@@ -118,3 +118,15 @@ func TestAClientThatIsSlowToTakeOneLongReplyIsClosed(t *testing.T) {
 		t.Error("it is still reading, and has been told nothing")
 	})
 }
+
+func TestAClientThatIsSlowToTakeOneLargeValueIsClosed(t *testing.T) {
+	withCachedKey(t, func(t *testing.T, c *client) {
+		c.send(encode("ECHO", strings.Repeat("v", shard.MaxValueBytes)))
+		for began := time.Now(); time.Since(began) < shard.MaxAge; time.Sleep(100 * time.Millisecond) {
+			if _, err := io.CopyN(io.Discard, c.Conn, 10_000); err != nil {
+				return
+			}
+		}
+		t.Error("it is still reading, and has been told nothing")
+	})
+}

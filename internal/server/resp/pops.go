@@ -66,9 +66,9 @@ type popGate struct {
 }
 
 // enter reports whether a pop may start. If so, leave must follow.
-func (g *popGate) enter(evenIfShut bool) bool {
+func (g *popGate) enter() bool {
 	g.underWay.Add(1)
-	if g.shut.Load() && !evenIfShut {
+	if g.shut.Load() {
 		g.underWay.Add(-1)
 		return false
 	}

@@ -72,6 +72,16 @@ func TestABlockedClientGetsItsValueHoweverLongThePopsOutcomeIsUnknown(t *testing
 	}
 }
 
+func TestABlockedClientThatTracksWithNoLoopGetsItsValueAfterAnOutage(t *testing.T) {
+	blockingTest(t, func(n *newsCluster, _ *Server, c *client, _ func(string) *client) {
+		c.t.Cleanup(func() { time.Sleep(time.Minute) }) // For the table's last review.
+		c.play("HELLO 3 => ...\nRPUSH q job => :1\nCLIENT TRACKING ON NOLOOP => +OK")
+		n.loseAnswers(2*DefaultTimeout, true)
+		_ = c.SetDeadline(time.Now().Add(time.Minute))
+		c.play("BLPOP q 0 => ['q' 'job']")
+	})
+}
+
 // slowCommits takes some time for each write, and refuses one that has less.
 type slowCommits struct {
 	*newsCluster
@@ -130,6 +140,16 @@ func TestAStoppingServerLetsAWorkerRecordItsLastJobAndPopsNoMore(t *testing.T) {
 				t.Errorf("a stopping server replied %q", text)
 			}
 		}
+	})
+}
+
+func TestAStoppingServerMakesNoPopForAPipeline(t *testing.T) {
+	blockingTest(t, func(_ *newsCluster, s *Server, c *client, _ func(string) *client) {
+		c.play("RPUSH q 1 2 => :2\nBLPOP q 0 => ['q' '1']")
+		go s.Close()
+		time.Sleep(recordTime / 10)
+		c.playAtOnce("INCR beats => :1\nBLPOP q 0 => -UNAVAILABLE...\nINCR beats => -UNAVAILABLE...\nLLEN q => :1")
+		c.expectClosed()
 	})
 }
 

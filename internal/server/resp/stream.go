@@ -17,6 +17,9 @@ const (
 	minReadBytes = 4 << 10
 	maxReadBytes = 256 << 10 // Only one large command makes the buffer larger.
 
+	// pacedBytes is the size of a paced stream's writes, and about what its socket holds unsent.
+	pacedBytes = 32 << 10
+
 	maxBacklogBytes       = maxSpoolBytes - 2*spoolChunkBytes
 	maxServerBacklogBytes = 256 << 20
 )
@@ -56,6 +59,7 @@ type stream struct {
 	kept  []byte // The last byte of the replies so far, if it has not been sent.
 
 	writeBegan atomic.Int64 // An Instant, or zero between writes.
+	paced      bool         // See pace. It belongs to whoever has the floor.
 
 	mu       sync.Mutex
 	writing  bool
@@ -169,11 +173,25 @@ func (s *stream) send(replies []byte) error {
 }
 
 // writeSocket is for whoever has the floor.
-func (s *stream) writeSocket(p []byte) error {
-	s.writeBegan.Store(int64(clock.Now()))
-	_, err := s.socket.Write(p)
+func (s *stream) writeSocket(p []byte) (err error) {
+	for len(p) > 0 && err == nil {
+		piece := p
+		if s.paced {
+			piece = p[:min(len(p), pacedBytes)]
+		}
+		s.writeBegan.Store(int64(clock.Now()))
+		_, err = s.socket.Write(piece)
+		p = p[len(piece):]
+	}
 	s.writeBegan.Store(0)
 	return err
+}
+
+// pace makes writes follow the client's reading. An invalidation then has little ahead of it in the socket,
+// and writesSince can tell a slow reader from one that reads nothing.
+func (s *stream) pace() {
+	s.paced = true
+	link.LimitUnsent(s.socket, pacedBytes)
 }
 
 // writesSince reports that one write has been in progress ever since a time. Any goroutine may call it.

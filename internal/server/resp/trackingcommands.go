@@ -128,6 +128,9 @@ func (c *conn) setTracking(words args) *wire.Refusal {
 		return bad
 	}
 	c.tracker.trackingOptions = o
+	if target == c.card.inbox() {
+		c.stream.pace()
+	}
 	c.redirectTo(target)
 	c.stamp()
 	return nil
