@@ -85,10 +85,17 @@ func TestCollections(t *testing.T) {
 			c.play(strings.ReplaceAll(collectionScript, "@", "{"+tag+"}"))
 			c.playAtOnce(strings.ReplaceAll(collectionScript, "@", "{piped"+tag+"}"))
 
-			long := strings.Repeat("x", 1024)
-			c.play(fmt.Sprintf("SADD %s a %sx => -TOOLARGE...\nSADD %[1]s a %[2]s => :2\nPEXPIRE %[1]s 1 => :1", tag, long))
+			long := strings.Repeat("x", shard.MaxMemberBytes)
+			add := func(short, long, want string) { // It is too long for an inline command.
+				c.send(encode("SADD", tag, short, long))
+				c.expect("SADD of a long member", c.receive(), want)
+			}
+			add("a", long+"x", "-TOOLARGE...")
+			add("a", long, ":2")
+			c.play(fmt.Sprintf("PEXPIRE %s 1 => :1", tag))
 			eventually(t, "a large set expires", func() bool { return c.do("SCARD %s", tag) == ":0" })
-			c.play(fmt.Sprintf("SADD %s b %s => :2\nSISMEMBER %[1]s a => :0\nTTL %[1]s => :-1", tag, long))
+			add("b", long, ":2")
+			c.play(fmt.Sprintf("SISMEMBER %s a => :0\nTTL %[1]s => :-1", tag))
 
 			c.play(strings.ReplaceAll(fieldScript, "@", "{fields"+tag+"}"))
 			eventually(t, "a field expires", func() bool { return c.do("HLEN {fields%s}h", tag) == ":1" })
