@@ -230,7 +230,7 @@ func (s *Survey) examineCopy(f *findings, node shard.NodeID, id shard.ID, severi
 		f.add(finding{severity, alert, c.Problem, s.adviceOn(c.Problem)}, node, id)
 	case !c.Serving:
 		f.add(finding{Warning, CopiesStale, "a copy has no fresh proof, and refuses reads",
-			`"cascade locate KEY" shows the tree. Clients read from other copies meanwhile.`}, node, id)
+			`"cascade locate KEY" shows the tree. Clients read from another copy meanwhile, if any serves.`}, node, id)
 	}
 }
 

@@ -126,6 +126,7 @@ func TestBrowser(t *testing.T) {
 	b.mu.Unlock()
 	server.Close()
 	b.shows("#health", "No data")
+	b.shows("#summary", "This node does not answer")
 }
 
 func TestBrowserShowsHomes(t *testing.T) {
@@ -252,4 +253,11 @@ func TestBrowserGraphsFailedWritesOverTime(t *testing.T) {
 	b.expect(lines + ` == 1 && /^(\d\d:\d\d:\d\d){2}$/.test(document.querySelector('.tile .axis').textContent)`)
 	b.expect("((now) => (performance.now = () => now() + 10_000, true))(performance.now.bind(performance))") // As after a time without answers.
 	b.expect(lines + " >= 2")
+}
+
+func TestBrowserGraphsRefusedReads(t *testing.T) {
+	b, edit := openEdited(t)
+	edit.Store(new(func(o *Overview) { o.Total.Refused = 678 }))
+	b.shows(".tile.troubled", "Refused reads/s")
+	b.shows(".tile.troubled b", "678")
 }

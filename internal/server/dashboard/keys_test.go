@@ -31,3 +31,24 @@ func TestEventsExpire(t *testing.T) {
 		t.Errorf("an hour later there is %+v", events)
 	}
 }
+
+func TestAKeyOfANumberedDatabaseIsShownUnderItsName(t *testing.T) {
+	one := string(shard.Database(1).Prefix())
+	for key, want := range map[string]string{
+		one + "foo": "(db 1) foo", one + "a\n": `(db 1) "a\n"`, one + "(db 2) foo": `(db 1) "(db 2) foo"`,
+		"(db 1) foo": `"(db 1) foo"`, "(db 0) foo": `"(db 0) foo"`, "(db 4096) foo": "(db 4096) foo",
+	} {
+		if got := showKey(key); got != want || parseKey(got) != key {
+			t.Errorf("%q is shown as %s, want %s, and is read as %q", key, got, want, parseKey(got))
+		}
+	}
+}
+
+func TestNoEventMakesANodeItsOwnPeer(t *testing.T) {
+	moved := func(node, parent shard.NodeID) *wire.Pulse {
+		return &wire.Pulse{Node: node, At: fakeNow, Events: []wire.Event{{At: fakeNow, Kind: "changed parent", Peer: parent}}}
+	}
+	if events := new(history).add([]*wire.Pulse{moved("n5", "n3"), moved("n8", "n5"), moved("n9", "n3")}); len(events) != 2 {
+		t.Errorf("got %+v", events)
+	}
+}

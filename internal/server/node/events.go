@@ -39,6 +39,7 @@ type events struct {
 	recent   []wire.Event                // Oldest first.
 	leaders  map[shard.ID]shard.NodeID   // The last other node to lead each shard.
 	departed map[shard.ID][]shard.NodeID // The members that have left each sync set, and whose places no recruit has taken.
+	recruits []replica.Event             // The protocol tells of these just before the config that shows whom they replace.
 }
 
 // gathered is the same event on some number of shards. It names the first.
@@ -58,7 +59,7 @@ func (l *events) ledBy(id shard.ID, primary shard.NodeID) {
 	l.leaders[id] = primary
 }
 
-// reconfigured notes who has left a sync set, so that a recruit can name whose place it takes.
+// reconfigured notes who has left a sync set, and tells whose place each of the config's recruits takes.
 func (l *events) reconfigured(before, after shard.Config) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -76,7 +77,14 @@ func (l *events) reconfigured(before, after shard.Config) {
 			places++
 		}
 	}
-	l.departed[after.Shard] = gone[max(0, len(gone)-places):]
+	gone = gone[max(0, len(gone)-places):]
+	for _, e := range l.recruits {
+		if len(gone) > 0 {
+			e.Reason, gone = "in place of "+string(gone[0]), gone[1:]
+		}
+		l.gather(e)
+	}
+	l.departed[after.Shard], l.recruits = gone, nil
 }
 
 func (l *events) add(e replica.Event) {
@@ -86,9 +94,15 @@ func (l *events) add(e replica.Event) {
 		e.Peer = l.leaders[e.Shard]
 		delete(l.leaders, e.Shard)
 	}
-	if gone := l.departed[e.Shard]; e.Kind == replica.Recruited && len(gone) > 0 {
-		e.Reason, l.departed[e.Shard] = "in place of "+string(gone[0]), gone[1:]
+	if e.Kind == replica.Recruited {
+		l.recruits = append(l.recruits, e)
+		return
 	}
+	l.gather(e)
+}
+
+// gather needs l.mu.
+func (l *events) gather(e replica.Event) {
 	i := slices.IndexFunc(l.gathered, func(g gathered) bool { return g.Kind == e.Kind && g.Peer == e.Peer && g.Reason == e.Reason })
 	if i >= 0 {
 		l.gathered[i].shards++

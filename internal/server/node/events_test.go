@@ -18,10 +18,10 @@ func TestARecruitNamesWhomItReplaces(t *testing.T) {
 	l := events{logger: slog.New(slog.DiscardHandler)}
 	l.reconfigured(config("a", "b", "c"), config("a", "b", "d")) // Another primary's recruit.
 	l.reconfigured(config("a", "b", "d"), config("b", "d"))
+	l.add(replica.Event{Kind: replica.Recruited, Peer: "e"}) // The core tells of a config after its events.
 	l.reconfigured(config("b", "d"), config("b", "d", "e"))
-	l.add(replica.Event{Kind: replica.Recruited, Peer: "e"})
-	l.reconfigured(config("b", "d", "e"), config("b", "e", "f"))
 	l.add(replica.Event{Kind: replica.Recruited, Peer: "f"})
+	l.reconfigured(config("b", "d", "e"), config("b", "e", "f"))
 	l.flush()
 	if got := l.since(0); len(got) != 2 || got[0].Reason != "in place of a" || got[1].Reason != "in place of d" {
 		t.Errorf("got %+v", got)

@@ -22,7 +22,8 @@ const choose = (shard) => { location.hash = `shard=${shard}`; };
 
 async function ask(path) {
   // The origin leaves out any credentials in the page's address, which fetch would refuse.
-  const response = await fetch(new URL(path, location.origin + location.pathname), { signal: AbortSignal.timeout(TIMEOUT_MS) });
+  const response = await fetch(new URL(path, location.origin + location.pathname), { signal: AbortSignal.timeout(TIMEOUT_MS) })
+    .catch(() => { throw new Error('This node does not answer'); });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }

@@ -17,6 +17,7 @@ const tiles = [
   { label: 'Staleness bound', format: duration, pick: (t) => (t.serving ? t.oldest_proof_ns : null) },
   { label: 'Failed writes/s', format: count, pick: (t) => t.failed_writes_per_s, bad: true },
   { label: 'Shed writes/s', format: count, pick: (t) => t.shed_writes_per_s, bad: true },
+  { label: 'Refused reads/s', format: count, pick: (t) => t.refused_reads_per_s, bad: true },
 ];
 const history = [];
 
