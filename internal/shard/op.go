@@ -112,7 +112,10 @@ func (o Op) Adds() bool {
 	case OpDelete, OpDeleteTag, OpCheck, OpRead:
 		return false
 	case OpCommand:
-		return string(Command(o.Value).Name()) != "del"
+		switch string(Command(o.Value).Name()) {
+		case "del", "unlink", "getdel", "delifeq":
+			return false
+		}
 	}
 	return true
 }
