@@ -49,7 +49,7 @@ func (h *history) add(pulses []*wire.Pulse) []Event {
 	}
 	slices.SortFunc(news, func(a, b told) int { return cmp.Compare(a.At, b.At) })
 	for _, e := range news {
-		in := h.incidentOf(e.Event, e.by)
+		in := h.incidentOf(e.Event)
 		in.Copies += e.Shards
 		if in.nodes[e.by] = true; e.Peer != "" {
 			in.peers[e.Peer] = true
@@ -79,12 +79,11 @@ func (h *history) expire(pulses []*wire.Pulse) {
 	}
 }
 
-func (h *history) incidentOf(e *wire.Event, by shard.NodeID) *incident {
+func (h *history) incidentOf(e *wire.Event) *incident {
 	kind := replica.EventKind(e.Kind)
 	kept := h.byKind[kind]
 	for _, in := range kept {
-		onBothSides := in.peers[by] || in.nodes[e.Peer] // A node would seem to be its own parent.
-		if in.Reason == e.Reason && e.At.Sub(in.At).Abs() < sameIncident && !onBothSides {
+		if in.Reason == e.Reason && e.At.Sub(in.At).Abs() < sameIncident {
 			return in
 		}
 	}
