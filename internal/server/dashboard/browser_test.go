@@ -258,6 +258,5 @@ func TestBrowserGraphsFailedWritesOverTime(t *testing.T) {
 func TestBrowserGraphsRefusedReads(t *testing.T) {
 	b, edit := openEdited(t)
 	edit.Store(new(func(o *Overview) { o.Total.Refused = 678 }))
-	b.shows(".tile.troubled", "Refused reads/s")
-	b.shows(".tile.troubled b", "678")
+	b.expect("document.querySelector('.tile.troubled')?.textContent.startsWith('Refused reads/s678') === true")
 }
