@@ -83,8 +83,7 @@ type countedRouter struct {
 func (r countedRouter) Do(ctx context.Context, req *wire.Request, plan route.Plan) route.Result {
 	began := clock.Now()
 	result := r.Router.Do(ctx, req, plan)
-	listens := req.Verb == wire.Listen || req.Verb == wire.ListenKeys
-	if listens && errors.Is(ctx.Err(), context.Canceled) { // A feed withdraws its request whenever its channels or keys change.
+	if req.Verb.Listens() && errors.Is(ctx.Err(), context.Canceled) { // A feed withdraws its request whenever its channels or keys change.
 		return result
 	}
 	r.metrics.count(req.Verb, keysOf(req), began, result.Err)

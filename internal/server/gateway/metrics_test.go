@@ -11,7 +11,7 @@ import (
 func TestAFeedsWithdrawnRequestIsNoFailure(t *testing.T) {
 	withdrawn, cancel := context.WithCancel(t.Context())
 	cancel()
-	for verb, want := range map[wire.Verb]float64{wire.Listen: 0, wire.ListenKeys: 0, wire.Get: 1} {
+	for verb, want := range map[wire.Verb]float64{wire.Listen: 0, wire.ListenKeys: 0, wire.ListenWidely: 0, wire.ListenChanges: 0, wire.Get: 1} {
 		r := countedRouter{new(route.Router), newMetrics()}
 		r.Do(withdrawn, &wire.Request{Verb: verb}, route.Plan{})
 		families, err := r.metrics.Gather()
