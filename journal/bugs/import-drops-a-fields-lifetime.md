@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** That release sends the command as a plain `HSET`. The import's last check compared no field's deadline.
 
-**Fix.** From Redis 7.4, an `HSET` of one number has its hash copied again, if that has fields with lifetimes. The check compares the deadlines of the fields that have one in the source.
+**Fix.** From Redis 7.4.0 to 7.4.6, an `HSET` of one number has its hash copied again before the last check, if that has fields with lifetimes. The check compares the deadlines of the fields that have one in the source.
 
-**Test.** `TestAHashIsCopiedAgainAfterAnHSETThatMayHaveKeptALifetime` and `TestTheCheckComparesTheDeadlinesOfFields`.
+**Test.** `TestAnHSETThatMayHaveKeptALifetimeHasItsHashCopiedOnlyAtTheEnd` and `TestTheCheckComparesTheDeadlinesOfFields`.
 
-**Cost.** Such a hash is copied in each round with such an `HSET`. The check takes one more read for each 1,000 fields with lifetimes.
+**Cost.** The cut-over takes as much longer as [one copy of those hashes](numeric-hset-recopies-a-hash-from-redis-7-4.md). The check takes one more read for each 1,000 fields with lifetimes.

@@ -162,11 +162,18 @@ func (c *clusterCopy) expectRecent(ctx context.Context, source *cascade.Client, 
 func expectAsIn(ctx context.Context, client *cascade.Client, key string) (e expectation, _ error) {
 	err := outlast(ctx, func() error {
 		e = expectation{key: key, database: shard.DatabaseOf([]byte(key))}
-		got, err := e.readFrom(ctx, client)
-		if err == nil && got.holds == shard.TypeString && got.members > 0 { // That read has only shown its type.
-			e.digest = got.digest
-			got, err = e.readFrom(ctx, client)
+		session, name := e.placeIn(client)
+		item, err := session.Type(ctx, name)
+		switch {
+		case err != nil || !item.Exists():
+			return err
+		case item.Type == shard.TypeHash:
+			e.holds, e.expiresAt = item.Type, deadlineOf(item)
+			return e.addFields(ctx, session, name)
+		case item.Type == shard.TypeString:
+			e.digest = digest{holds: item.Type, members: 1} // So that its value is read.
 		}
+		got, err := e.readFrom(ctx, client)
 		e.digest, e.expiresAt = got.digest, got.expiresAt
 		return err
 	})

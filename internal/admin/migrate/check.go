@@ -27,6 +27,8 @@ type digest struct {
 	holds   shard.Type
 	members int
 	sum     uint64 // Of their hashes, so that their order does not matter.
+
+	lastIDOnly bool // As in rdb.Key.
 }
 
 func (d *digest) add(name, value []byte, score float64) {
@@ -38,7 +40,7 @@ func (d *digest) add(name, value []byte, score float64) {
 	}
 	if d.holds == shard.TypeStream {
 		var replicated bool
-		if value, replicated = (command.Member{Name: name, Value: value}).Replicated(); !replicated {
+		if value, replicated = (command.Member{Name: name, Value: value}).Replicated(d.lastIDOnly); !replicated {
 			return
 		}
 	}
@@ -57,7 +59,7 @@ type expectation struct {
 }
 
 func expect(key *rdb.Key) expectation {
-	e := expectation{key: string(key.Name), digest: digest{holds: key.Type}, expiresAt: key.ExpiresAt}
+	e := expectation{key: string(key.Name), digest: digest{holds: key.Type, lastIDOnly: key.LastIDOnly}, expiresAt: key.ExpiresAt}
 	if key.Type == shard.TypeString {
 		e.add(nil, key.Value, 0)
 		return e
@@ -156,13 +158,18 @@ func (e expectation) metBy(ctx context.Context, client *cascade.Client, now func
 	return due(e.expiresAt) || e.members == 0 && due(got.expiresAt), err
 }
 
+// placeIn returns the key's database, and its name there.
+func (e expectation) placeIn(client *cascade.Client) (_ *cascade.Session, name string) {
+	if e.database != 0 {
+		return client.In(e.database), e.key[shard.DatabaseBytes:]
+	}
+	return client.Session, e.key
+}
+
 // readFrom returns what Cascade holds, with the timed fields that it lacks or has otherwise.
 func (e expectation) readFrom(ctx context.Context, client *cascade.Client) (got expectation, _ error) {
-	got.timed = maps.Clone(e.timed)
-	session, name := client.Session, e.key
-	if e.database != 0 {
-		session, name = client.In(e.database), e.key[shard.DatabaseBytes:]
-	}
+	got.timed, got.lastIDOnly = maps.Clone(e.timed), e.lastIDOnly
+	session, name := e.placeIn(client)
 	read := session.Type
 	if e.holds == shard.TypeString && e.members > 0 {
 		read = session.Get
@@ -171,9 +178,7 @@ func (e expectation) readFrom(ctx context.Context, client *cascade.Client) (got 
 	if err != nil || !item.Exists() {
 		return got, err
 	}
-	if got.holds = item.Type; !item.ExpiresAt.IsZero() {
-		got.expiresAt = shard.WallTime(item.ExpiresAt.UnixMilli())
-	}
+	got.holds, got.expiresAt = item.Type, deadlineOf(item)
 	if item.Type == shard.TypeString {
 		got.add(nil, item.Value, 0)
 		return got, nil
@@ -189,6 +194,13 @@ func (e expectation) readFrom(ctx context.Context, client *cascade.Client) (got 
 	mistimed, err := e.timed.mistimed(ctx, session, name)
 	maps.Copy(got.timed, mistimed)
 	return got, err
+}
+
+func deadlineOf(item cascade.Item) shard.WallTime {
+	if item.ExpiresAt.IsZero() {
+		return 0
+	}
+	return shard.WallTime(item.ExpiresAt.UnixMilli())
 }
 
 // nearly reports that two deadlines are the same, as far as two clocks can tell.

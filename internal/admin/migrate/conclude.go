@@ -48,8 +48,8 @@ func (f *follower) conclude(ctx context.Context) error {
 	if f.late.write != nil || f.late.deletions > 0 {
 		f.changedLate.Add(int64(len(f.recent.newer)))
 	}
-	if !f.cutsOver {
-		return err
+	if !f.cutsOver { // Its writers may have gone on during the check.
+		return cmp.Or(err, f.restoreLifetimes(ctx))
 	}
 	written := f.checkUnwritten(ctx)
 	if written != nil && evicting {
@@ -71,6 +71,9 @@ func (f *follower) check(ctx context.Context) (end look, evicting bool, _ error)
 	}
 	if err == nil {
 		err = f.recountGroups(ctx)
+	}
+	if err == nil {
+		err = f.restoreLifetimes(ctx)
 	}
 	if end.at, f.late = f.at, (lateChanges{}); err != nil {
 		return end, false, err

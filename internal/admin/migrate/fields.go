@@ -91,6 +91,13 @@ func (r *replay) mayKeepALifetime(name string, words [][]byte) bool {
 	return notNumber == nil && r.fields.passedBy(words[1], math.MaxInt64)
 }
 
+// restoreLifetimes copies the hashes in doubt again. It runs only at the end, since a busy hash is always among them.
+func (f *follower) restoreLifetimes(ctx context.Context) error {
+	defer clear(f.inDoubt)
+	maps.DeleteFunc(f.inDoubt, func(key string, _ struct{}) bool { return !f.stored.has([]byte(key)) })
+	return f.copyAgain(ctx, f.inDoubt)
+}
+
 // moveFields makes a key yield its fields' deadlines by the cluster's clock.
 func (s skew) moveFields(key *rdb.Key) {
 	if given := key.Members; key.Type == shard.TypeHash && s != 0 {
@@ -168,22 +175,66 @@ func (t timedFields) meet(name string, value []byte) bool {
 // mistimed returns those to which a hash in Cascade gives another deadline, or none, or which it lacks.
 func (t timedFields) mistimed(ctx context.Context, session *cascade.Session, key string) (timedFields, error) {
 	wrong := timedFields{}
+	err := eachDeadline(ctx, session, key, slices.Collect(maps.Keys(t)), func(name string, at shard.WallTime) {
+		if want := t[name]; at < 0 || !nearly(at, want.ExpiresAt) {
+			wrong[name] = want
+		}
+	})
+	return wrong, err
+}
+
+// HPEXPIRETIME answers with these in place of a deadline.
+const noLifetime, noField shard.WallTime = -1, -2
+
+// eachDeadline asks Cascade when some fields of a hash expire.
+func eachDeadline(ctx context.Context, session *cascade.Session, key string, fields []string, take func(name string, at shard.WallTime)) error {
 	longest := shard.MaxKeyBytes
-	for name := range t {
+	for _, name := range fields {
 		longest = max(longest, len(name))
 	}
 	namesPerQuery := max(1, shard.MaxBatchKeys*shard.MaxKeyBytes/longest)
-	for names := range slices.Chunk(slices.Collect(maps.Keys(t)), namesPerQuery) {
+	for names := range slices.Chunk(fields, namesPerQuery) {
 		found, err := session.Query(ctx, append([]string{"HPEXPIRETIME", key, "FIELDS", strconv.Itoa(len(names))}, names...))
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for i, text := range found.Value.Strings() {
 			at, _ := strconv.ParseInt(text, 10, 64)
-			if want := t[names[i]]; at < 0 || !nearly(shard.WallTime(at), want.ExpiresAt) {
-				wrong[names[i]] = want
-			}
+			take(names[i], shard.WallTime(at))
 		}
 	}
-	return wrong, nil
+	return nil
+}
+
+// addFields expects the fields that a hash has in a Cascade, with their deadlines.
+func (e *expectation) addFields(ctx context.Context, session *cascade.Session, key string) error {
+	values, size := map[string][]byte{}, 0
+	addValues := func() error {
+		defer clear(values)
+		size = 0
+		return eachDeadline(ctx, session, key, slices.Collect(maps.Keys(values)), func(name string, at shard.WallTime) {
+			switch at {
+			case noLifetime:
+				at = 0
+			case noField: // It has gone since it was read, so it is due.
+				at = 1
+			}
+			e.addMember(command.Member{Name: []byte(name), Value: values[name], ExpiresAt: at})
+		})
+	}
+	for m, err := range session.Members(ctx, key) {
+		if err == nil && size >= batchBytes {
+			err = addValues()
+		}
+		if err != nil {
+			return err
+		}
+		values[m.Name] = m.Value
+		size += len(m.Name) + len(m.Value)
+	}
+	err := addValues()
+	if e.members+len(e.timed) == 0 { // Its last field has expired since its type was read.
+		e.digest, e.expiresAt = digest{}, 0
+	}
+	return err
 }

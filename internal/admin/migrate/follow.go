@@ -7,7 +7,7 @@ import (
 	"errors"
 	"io"
 	"os"
-	"strings"
+	"regexp"
 	"sync"
 	"time"
 
@@ -36,16 +36,20 @@ type follower struct {
 	removals fieldRemovals
 
 	uncounted uncountedGroups
-	// sendsSumsAsHSET is true of Redis 7.4. Its first releases send HINCRBYFLOAT as an HSET, which ends the field's lifetime.
+	// sendsSumsAsHSET is true of the earlyRedis74, which send HINCRBYFLOAT as an HSET. Here that ends the field's lifetime.
 	sendsSumsAsHSET bool
+	inDoubt         map[string]struct{} // The hashes in which a field may have lost its lifetime so.
 }
+
+var earlyRedis74 = regexp.MustCompile(`^7\.4\.[0-6]$`)
 
 func (j *job) newFollower(p primary) *follower {
 	const parsedAhead = 64
 	return &follower{
 		job: j, slots: p.slots, owned: p.slots.owned(), witnesses: p.witnesses,
 		source: caller{Server: p.Server}, replica: replica{Server: p.Server, guard: guard{source: caller{Server: p.Server}}},
-		commands: make(chan value, parsedAhead), copiedAt: map[string]offset{}, stored: keySet{}, uncounted: uncountedGroups{},
+		commands: make(chan value, parsedAhead), copiedAt: map[string]offset{}, stored: keySet{},
+		uncounted: uncountedGroups{}, inDoubt: map[string]struct{}{},
 	}
 }
 
@@ -60,7 +64,7 @@ func (f *follower) run(ctx context.Context, stop <-chan struct{}) error {
 	if err != nil {
 		return err
 	}
-	f.sendsSumsAsHSET = strings.HasPrefix(infoIn(about)["redis_version"], "7.4.")
+	f.sendsSumsAsHSET = earlyRedis74.MatchString(infoIn(about)["redis_version"])
 	var files [2]*os.File
 	for i := range files {
 		if files[i], err = namelessFile(); err != nil {

@@ -68,9 +68,12 @@ func (r *replay) take(command value) error {
 	}
 	if r.selected == r.Database {
 		r.uncounted.note(name, words)
+		if r.mayKeepALifetime(name, words) {
+			r.inDoubt[string(words[1])] = struct{}{}
+		}
 	}
 	ops := translate(name, r.moveDeadline(name, words))
-	if len(ops) == 0 || r.selected != r.Database || r.mayKeepALifetime(name, words) {
+	if len(ops) == 0 || r.selected != r.Database {
 		question := []string{"COMMAND", "GETKEYS", name}
 		for _, word := range words[min(1, len(words)):] {
 			question = append(question, string(word))
@@ -121,6 +124,7 @@ func (r *replay) repeat(op shard.Op) {
 		}
 		r.stored.remove(op.Key)
 		r.fields.forget(op.Key)
+		delete(r.inDoubt, string(op.Key))
 	}
 }
 

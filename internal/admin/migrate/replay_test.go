@@ -64,7 +64,7 @@ func replaying(t *testing.T, sendsSumsAsHSET bool, lines ...string) *replay {
 	return r
 }
 
-func TestAHashIsCopiedAgainAfterAnHSETThatMayHaveKeptALifetime(t *testing.T) {
+func TestAnHSETThatMayHaveKeptALifetimeHasItsHashCopiedOnlyAtTheEnd(t *testing.T) {
 	const timed, sum = "HPEXPIREAT k 4102444800000 FIELDS 1 f", "HSET k f 1.5"
 	for name, test := range map[string]struct {
 		r    *replay
@@ -72,11 +72,15 @@ func TestAHashIsCopiedAgainAfterAnHSETThatMayHaveKeptALifetime(t *testing.T) {
 	}{
 		"a number":          {replaying(t, true, timed, sum), 1},
 		"a word":            {replaying(t, true, timed, "HSET k f v"), 0},
+		"deleted since":     {replaying(t, true, timed, sum, "DEL k"), 0},
 		"no lifetimes":      {replaying(t, true, sum), 0},
 		"of another source": {replaying(t, false, timed, sum), 0},
 	} {
-		if got := len(test.r.opaque); got != test.want {
-			t.Errorf("%s: %d commands have their keys copied again, want %d", name, got, test.want)
+		if got := len(test.r.inDoubt); got != test.want {
+			t.Errorf("%s: %d hashes are copied at the end, want %d", name, got, test.want)
+		}
+		if len(test.r.opaque)+len(test.r.stale) > 0 {
+			t.Errorf("%s: the hash is copied again at once", name)
 		}
 	}
 }

@@ -32,6 +32,8 @@ type Key struct {
 	Value   []byte
 	// Members yields those of a collection. It works once, during the visit.
 	Members iter.Seq[command.Member]
+	// LastIDOnly is true of a stream from before Redis 7, which kept no more of a command.StreamState. The rest of that is made up.
+	LastIDOnly bool
 }
 
 // Visitor takes a key. If the input turns out to be damaged within a collection, that has had only its first members.

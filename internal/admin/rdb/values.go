@@ -73,6 +73,7 @@ func (r *reader) visit(e encoding, key *Key, visit Visitor) error {
 	layout, unread := layouts[e]
 	if r.isStream(e) {
 		layout.holds, unread = shard.TypeStream, true
+		key.LastIDOnly = e == stream1
 	}
 	if r.hasDeadlines(e) {
 		layout.holds, unread = shard.TypeHash, true

@@ -252,8 +252,8 @@ func (m Member) CountsIn(t shard.Type) bool {
 }
 
 // Replicated returns the part of the value of a stream's member that Redis keeps the same on its replicas.
-// It reports false for a consumer, which they may lack.
-func (m Member) Replicated() (part []byte, ok bool) {
+// It reports false for a consumer, which they may lack. lastIDOnly is for a Redis before 7, which keeps no more of a StreamState.
+func (m Member) Replicated(lastIDOnly bool) (part []byte, ok bool) {
 	name, r := record(m.Name), record(m.Value)
 	switch string(name.word()) {
 	case "consumer":
@@ -262,6 +262,10 @@ func (m Member) Replicated() (part []byte, ok bool) {
 		return r.word(), true
 	case "pending":
 		return parseDelivery(r).Consumer, true
+	case stateName:
+		if lastIDOnly {
+			return r.word(), true
+		}
 	}
 	return m.Value, true
 }
