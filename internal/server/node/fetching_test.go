@@ -189,7 +189,9 @@ func TestASnapshotTakesTheRoomOfTheOldCopyIfItFitsOnlyThere(t *testing.T) {
 	s.awaitSameValue(node, fmt.Sprint(4*data-1))
 	node.Terminate()
 	s.store(data)
-	noError(t, errors.Join(node.SetFaults(fault.Rules{DiskBytes: fault.UsedBytes(node.Dir) + data<<20/2}), node.Restart()))
+	// The disk has room for a copy and a half. The log and an unfinished compaction do not count, since the node frees those.
+	used := func(part string) int64 { return fault.UsedBytes(filepath.Join(node.Dir, part)) }
+	noError(t, errors.Join(node.SetFaults(fault.Rules{DiskBytes: used("") - used("log") - used("state") + data<<20*3/2}), node.Restart()))
 	for deadline := time.Now().Add(3 * time.Minute); ; time.Sleep(100 * time.Millisecond) { // It takes four downloads.
 		if status, problem := s.await(node, ""); status.Copies[0].Serving {
 			break

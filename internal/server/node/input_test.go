@@ -74,11 +74,17 @@ func (c rawClient) ask(input []byte) (answer wire.Response) {
 	c.t.Helper()
 	_, err := c.Write(input)
 	noError(c.t, err)
-	frame, err := c.frames.ReadFrame()
-	noError(c.t, err)
-	_, err = answer.Decode(frame)
-	noError(c.t, err)
-	return answer
+	for frame := []byte(nil); ; {
+		if len(frame) == 0 {
+			frame, err = c.frames.ReadFrame()
+			noError(c.t, err)
+		}
+		frame, err = answer.Decode(frame)
+		noError(c.t, err)
+		if answer.Verb != wire.Grant && answer.Verb != wire.GrantRate { // Credits answer no request.
+			return answer
+		}
+	}
 }
 
 func (c rawClient) memory() int64 {
