@@ -18,9 +18,9 @@ const noCall CallID = math.MaxUint64
 type Reminder struct{ last Sent }
 
 // For takes the last Sent that the client gave. It returns an answer to no call, or nil if none is due.
-func (r *Reminder) For(client shard.Level, sent Sent, arrival shard.Instant) *Response {
+func (r *Reminder) For(sent Sent, arrival shard.Instant) *Response {
 	fresh := sent != r.last
-	if r.last = sent; !fresh || sent == Untold || client < shard.Level4 || arrival.Sub(sent.Latest) <= untoldLag {
+	if r.last = sent; !fresh || sent == Untold || arrival.Sub(sent.Latest) <= untoldLag {
 		return nil
 	}
 	return &Response{Call: noCall, Verb: Time, Clock: arrival}

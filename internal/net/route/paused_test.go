@@ -126,7 +126,7 @@ func TestAClientThatIsRemindedOfTheTimeFindsItsOwnStop(t *testing.T) {
 	k.older.read = k.older.read.Add(-time.Minute)
 	r.unlock()
 	f.nodes[5].behave(func(req *wire.Request, response *wire.Response) bool {
-		if told := new(wire.Reminder).For(shard.Level4, req.Sent, clock.Now()); told != nil && req.Verb == wire.Get {
+		if told := new(wire.Reminder).For(req.Sent, clock.Now()); told != nil && req.Verb == wire.Get {
 			*response = *told
 		}
 		return true

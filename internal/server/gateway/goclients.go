@@ -62,7 +62,7 @@ func (s *goClients) serve(socket net.Conn, first []byte, admitted, ended func())
 		if admitted(); isClosed(s.stopped) { // The greeting may have undone the interruption.
 			return
 		}
-		c := &goClient{goClients: s, conn: conn, rights: hello.Rights, level: hello.Level}
+		c := &goClient{goClients: s, conn: conn, rights: hello.Rights}
 		c.outbox.conn, c.outbox.level = conn, hello.Level
 		conn.Defer(s.held.Count(conn))
 		conn.Defer(func() {
@@ -80,8 +80,7 @@ type goClient struct {
 	*goClients
 	conn     *link.Conn
 	rights   *auth.Rights
-	level    shard.Level // The newest that it supports.
-	sent     wire.Sent   // The last that the client gave.
+	sent     wire.Sent // The last that the client gave.
 	reminder wire.Reminder
 	places   places
 	outbox   outbox
@@ -149,7 +148,7 @@ func (c *goClient) take(req *wire.Request) {
 	if req.Sent != (wire.Sent{}) {
 		c.sent = req.Sent
 	}
-	if told := c.reminder.For(c.level, c.sent, c.arrival); told != nil {
+	if told := c.reminder.For(c.sent, c.arrival); told != nil {
 		c.answers.add(&c.outbox, told)
 	}
 	out := wire.Response{Call: req.Call, Verb: req.Verb}
