@@ -11,7 +11,7 @@ Status: fixed.
 **Fix.** A write's patch remembers up to eight gaps of a collection, in which a walk has found nothing. A later walk that starts in one goes straight to its end, and a name that is put there shortens it.
 The primary's overlay keeps none, since it outlives a walk that has failed.
 
-The tester also saw fewer `SPOP`s fit in one script. Gaps do not help there, since each draw starts at a random place. From a set of 5,000, f1b2a065 took 2,000 and not 2,500, and now 1,500 fit and not 2,000. Why a draw costs more was not found out.
+The tester also saw fewer `SPOP`s fit in one script. That had [another cause](two-thousand-pops-fit-by-chance.md).
 
 **Test.** `TestAScriptCanDrainACollection`, `TestDrainingACollectionPassesEachDeleteAboutOnce` and `TestGapsHideNothing`.
 

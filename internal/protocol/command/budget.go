@@ -122,6 +122,12 @@ func (a *account) Pass(rows int) bool {
 // visit charges one member.
 func (a *account) visit() bool { return a.spend(1) }
 
+// skim charges the member that has just been visited as a passed row instead. It is for a walk that only looks where members lie.
+func (a *account) skim() bool {
+	a.visits++
+	return a.Pass(1)
+}
+
 // aside runs a shortcut on visits of its own, whose number the request's own visits bound.
 // A shortcut has no shortcut of its own.
 func (r *Runner) aside(visits int, shortcut func()) {

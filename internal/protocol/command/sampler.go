@@ -39,6 +39,8 @@ const (
 
 	membersPerPoint = 16
 	mostPoints      = 48
+	// visitsPerPoint are fewer than its members, since each command measures anew, and that is most of what a single draw costs.
+	visitsPerPoint = membersPerPoint / 2
 )
 
 // newSampler measures the density at both ends, and then in between until that explains the collection's size.
@@ -121,7 +123,7 @@ func (c *collection) measure(w shard.Walk) (point densityPoint, count int) {
 		gap := math.Abs(hash - last)
 		last, width, widestGap = hash, width+gap, max(widestGap, gap)
 		count++
-		return count < membersPerPoint
+		return (count <= visitsPerPoint || c.runner.skim()) && count < membersPerPoint
 	})
 	if widestGap > width/2 { // Chance does that to one even run in 1,000.
 		width -= widestGap

@@ -19,3 +19,15 @@ func TestAScriptCanDrainACollection(t *testing.T) {
 		}
 	}
 }
+
+func TestAScriptCanPopThousandsOfMembersOneByOne(t *testing.T) {
+	b := newBench(t)
+	b.shard.Write(opsOf(t, hugeSize+1, hugeSize, "sadd s [ # ]"))
+	for b.later = range shard.WallTime(5) { // The time seeds the draws.
+		e := b.prepare(shard.MaxWriteVisits)
+		e.run(scriptOp(t, "for i = 1, 2500 do redis.call('spop', 's') end return redis.call('scard', 's')"))
+		if e.outcome.Failure != shard.NoFailure || e.outcome.Results[0] != 2*hugeSize-2500 {
+			t.Errorf("it ended with %+v", e.outcome)
+		}
+	}
+}
