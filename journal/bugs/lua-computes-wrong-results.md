@@ -12,7 +12,7 @@ Status: fixed.
 - A constructor was cut off at 25,550 items.
 - `--[==== a ====]`, `t.goto`, a form feed and a call with 220 arguments did not compile, and `'\300'` did.
 - `64^1.5` was just below 512, `%#g` ignored its flag, `cmsgpack.unpack_limit(s, 0)` returned nothing, and `gcinfo` and `server.VALKEY_VERSION_NUM` were absent.
-- A second tester found that `{double=0/0}` had a sign, a pattern could not have 1,500 quantifiers, and `table.foreach` did not check its function.
+- A second tester found that `{double=0/0}` had a sign, a pattern could not have 1,500 quantifiers, and `table.foreach` did not check its function. A zero byte did not end a pattern or the text of `%c`, and `cjson` and `cmsgpack` had no `_VERSION`.
 - Recursion beyond 1,000 calls raised an error that `pcall` caught, where the manual promised `TOOLARGE`.
 
 **Cause.** The first five are in gopher-lua's compiler and lexer. The random comparison with Valkey drew too narrow programs to meet them.

@@ -29,7 +29,6 @@ func NewShard(t testing.TB) *Shard {
 	}
 	t.Cleanup(func() { store.Close() })
 	interpreter := script.New(shard.MaxBatchBytes, shard.MaxBatchBytes)
-	interpreter.OnBug = func(err error) { panic(err) }
 	s := &Shard{Store: store, t: t, now: 1 << 41}
 	s.scratch.Scripting = command.Scripting{Interpreter: interpreter, Guard: log{s}, Shards: 1}
 	s.Reset()

@@ -22,7 +22,7 @@ func newOddTarget(t testing.TB) oddTarget {
 	s, n := oddrequests.NewShard(t), new(node)
 	n.state, n.scripts = s.Store, script.New(shard.MaxBatchBytes, shard.MaxBatchBytes)
 	n.reads.init(n, 1)
-	n.reads.onBug, n.scripts.OnBug = nil, func(err error) { panic(err) }
+	n.reads.onBug = nil
 	return oddTarget{s, n}
 }
 

@@ -16,9 +16,7 @@ import (
 )
 
 func (n *node) newInterpreter() *script.Interpreter {
-	in := script.New(memoryOf(n.Options).script(), memoryOf(n.Options).programs())
-	in.OnBug = n.noteBug
-	return in
+	return script.New(memoryOf(n.Options).script(), memoryOf(n.Options).programs())
 }
 
 // querier is the memory for answering a request's queries.

@@ -131,7 +131,7 @@ func TestAScriptThatOutgrowsItsFirstTryMeetsNoBug(t *testing.T) {
 	}
 	n := nodeWith(t, []byte("hash"), shard.TypeHash, members)
 	n.scripts = script.New(1<<20, 1<<20)
-	n.scripts.OnBug = func(err error) { t.Errorf("the script met a bug: %v", err) }
+	n.reads.onBug = func(err error) { t.Errorf("the script met a bug: %v", err) }
 	req := queryOf("eval_ro return(redis.call('hgetall',KEYS[1])) 1 hash")
 	if answered, large := n.reads.trySparing(req, clock.Now(), new(wire.Response), new(state.Arena)); answered || !large {
 		t.Errorf("the first try: answered %v, large %v", answered, large)

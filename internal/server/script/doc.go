@@ -11,8 +11,8 @@
 //
 // # What differs from Valkey
 //
-//   - These are absent: coroutine, load, string.dump, cjson.new, the _VERSION of cjson and cmsgpack, and SCRIPT DEBUG.
-//     redis.log writes nothing, redis.set_repl takes only REPL_ALL, and collectgarbage and gcinfo return 0.
+//   - These are absent: coroutine, load, string.dump, cjson.new and SCRIPT DEBUG. redis.log writes nothing,
+//     redis.set_repl takes only REPL_ALL, and collectgarbage and gcinfo return 0.
 //   - cjson has only the settings encode_number_precision and encode_sparse_array, which last for one script.
 //   - pairs follows a table's array, and then the order in which the other keys were added. So does cjson.encode.
 //   - The length of a table with holes, which Lua leaves open, may differ once keys have been removed from it.
@@ -20,7 +20,6 @@
 //     two see the same time.
 //   - A constant -0 keeps its sign, and the last digit of math.exp, math.sin and the like may differ.
 //   - A count or a place beyond 32 bits, as in math.random(2^40), does not wrap around.
-//   - A zero byte is like any other in a pattern, and for %c in a format. Lua ends the pattern there, and drops that of %c.
 //   - An error may name another line of its statement, or no variable where Lua names one. The table of a command's
 //     error has only the field err.
 //   - A script may nest 20,000 calls as far as its memory goes, 200 of pcall or of handlers, and 100 metatables in a chain.

@@ -1,8 +1,6 @@
 package script
 
 import (
-	"fmt"
-	"runtime/debug"
 	"sync/atomic"
 
 	"github.com/cascade-kv/cascade/internal/protocol/command"
@@ -11,9 +9,6 @@ import (
 
 // Interpreter implements command.Interpreter. It runs any number of scripts at once.
 type Interpreter struct {
-	// OnBug, if set, hears of a panic within a script. The script then fails, and has no effect.
-	OnBug func(error)
-
 	scriptBytes int
 	programs    *cache[*program]
 	lastMoment  atomic.Int64 // In microseconds.
@@ -27,16 +22,8 @@ func New(scriptBytes, cacheBytes int) *Interpreter {
 // ScriptBytes returns what one script may allocate.
 func (in *Interpreter) ScriptBytes() int { return in.scriptBytes }
 
-// Run implements command.Interpreter.
+// Run implements command.Interpreter. A panic goes on to the request's command.OnBug.
 func (in *Interpreter) Run(request *command.Script) {
-	defer func() {
-		if problem := recover(); problem != nil {
-			request.Stop()
-			if in.OnBug != nil {
-				in.OnBug(fmt.Errorf("%v\n%.2000s", problem, debug.Stack()))
-			}
-		}
-	}()
 	p, cached := in.programs.get(request.Source)
 	owes := request.OwesCompilation()
 	if cached && owes && !request.Spend(p.bytes()/command.BytesPerVisit) {

@@ -4,6 +4,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/cascade-kv/cascade/internal/protocol/walltime"
+	"github.com/cascade-kv/cascade/internal/shard"
 )
 
 // reachAll calls visit with each table that a script can reach without making it.
@@ -63,11 +66,13 @@ func TestAHostileScriptChangesNothingForAnother(t *testing.T) {
 
 func TestAPanicEndsOnlyItsScript(t *testing.T) {
 	b, bugs := newBench(t), 0
-	b.scratch.Scripting.Interpreter.(*Interpreter).OnBug = func(error) { bugs++ }
+	b.scratch.OnBug = func(error) { bugs++ }
 	b.onTime = func() { panic("a bug") }
-	reply, effects := b.eval("redis.call('set',KEYS[1],1) pcall(redis.call,'time') return 1")
-	if reply != stopped || effects != nil || bugs != 1 {
-		t.Errorf("got %q, %d effects and %d reports", reply, len(effects), bugs)
+	ops := opOf("redis.call('set',KEYS[1],1) pcall(redis.call,'time') return 1")
+	effects, outcome := b.scratch.Evaluate(ops, b, 1, walltime.Exactly(testTime))
+	blamesBug := outcome.Failure == shard.CommandFailed && strings.Contains(string(outcome.Replies[0]), "has met a bug")
+	if !blamesBug || effects != nil || bugs != 1 {
+		t.Errorf("got %+v, %d effects and %d reports", outcome, len(effects), bugs)
 	}
 	if reply, _ := b.eval("return 1"); reply != ":1\r\n" {
 		t.Errorf("the next script got %q", reply)

@@ -30,7 +30,9 @@ type matcher struct {
 }
 
 func (f frame) newMatcher(mayAnchor bool) *matcher {
-	m := &matcher{frame: f, text: f.text(1), pattern: f.text(2)}
+	m := &matcher{frame: f, text: f.text(1)}
+	m.pattern, _, _ = strings.Cut(f.text(2), "\x00") // Lua hands it to C.
+	f.Scan(len(m.pattern))
 	if mayAnchor {
 		m.pattern, m.anchored = strings.CutPrefix(m.pattern, "^")
 	}
@@ -319,8 +321,8 @@ func (m *matcher) startOfSearch() int {
 func findText(f frame) int {
 	m := f.newMatcher(!lua.IsTrue(f.At(4)))
 	var start, end int
-	f.Scan(len(m.pattern))
 	if lua.IsTrue(f.At(4)) || !m.anchored && !strings.ContainsAny(m.pattern, "^$*+?.([%-") {
+		m.pattern = f.text(2) // A plain search goes on past a zero byte.
 		start, end = m.searchPlainly(m.startOfSearch())
 	} else {
 		start, end = m.search(m.startOfSearch())

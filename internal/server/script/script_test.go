@@ -29,7 +29,7 @@ type bench struct {
 
 func newBench(t testing.TB) *bench {
 	b, in := &bench{onTime: func() {}}, New(testBytes, 1<<20)
-	in.OnBug = func(err error) { t.Errorf("a panic: %v", err) }
+	b.scratch.OnBug = func(err error) { t.Errorf("a panic: %v", err) }
 	b.scratch.Scripting = command.Scripting{Interpreter: in, Guard: b, Shards: 16}
 	return b
 }

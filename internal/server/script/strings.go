@@ -158,6 +158,12 @@ func (f frame) convert(out *buffer, c conversion, n int) {
 	switch c.verb {
 	case 'c':
 		body = string([]byte{byte(f.integer(n))})
+		if body == "\x00" { // C ends the text there, so only padding on the left remains.
+			body, c.width = "", c.width-1
+			if c.has('-') {
+				return
+			}
+		}
 	case 's':
 		const passedWhole = 100 // Lua hands a shorter string to C, which ends it at a zero byte.
 		body = f.text(n)
