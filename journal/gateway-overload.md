@@ -53,7 +53,7 @@ The same gateway, with a third of a core, served 700 Redis connections under TLS
 | Each sends without waiting, before | 2,200, late | 1,900, late | 1,600, late |
 | Each sends without waiting, now | 2,500, late | 2,400, late | 3,200, late |
 
-So the work that gets done no longer falls. But a gateway refuses no Redis command for its own lack of time. A client that never waits fills its socket, and its replies are late until that backlog has been worked off. To refuse in the gateway's router would save little, since most of such a command's cost is its place in the connection's flow, which comes first.
+So the work that gets done no longer falls. But a gateway [refuses no Redis command](bugs/gateway-refuses-no-redis-client.md) for its own lack of time. A client that never waits fills its socket, and its replies are late until that backlog has been worked off. To refuse in the gateway's router would save little, since most of such a command's cost is its place in the connection's flow, which comes first.
 
 ## Not built
 

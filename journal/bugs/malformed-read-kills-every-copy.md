@@ -12,7 +12,7 @@ The node logs the stack, and `cascade status` warns until it restarts.
 | Option | Verdict |
 |---|---|
 | Recover around each connection or step | A step may have changed the protocol's state by then. Not built. |
-| Recover in the state's reads too | They unlock without `defer`, so a shard could stay locked, and a hung node is worse than a dead one. Such a panic still ends the node (`endOnPanic`). |
+| Recover in the state's reads too | They unlock without `defer`, so a shard could stay locked, and a hung node is worse than a dead one. Such a panic [still ends the node](panic-in-a-read-ends-the-node.md). |
 | **Recover where nothing has had an effect yet** | Chosen. Without an `OnBug` nothing is recovered, so tests and the simulator still see every panic. |
 
 It costs one deferred call for each query, write and lookup.
