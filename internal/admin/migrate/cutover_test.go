@@ -15,6 +15,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/cascade-kv/cascade/internal/lab/devcluster/devclustertest"
+	"github.com/cascade-kv/cascade/internal/lab/knownbug"
 )
 
 func (c target) startFollowing(t *testing.T, from source) importRun {
@@ -185,4 +186,18 @@ func TestAnAcceptedLossFailsTheCutOver(t *testing.T) {
 		return exec.CommandContext(t.Context(), devclustertest.Binary(t), "recover", "--control", strings.Join(cluster.ControlAddrs, ","), "--members-stopped", "--accept-loss").Run() == nil
 	})
 	mover.interrupt().expect(1, "new generation")
+}
+
+func TestAnImportOfOneNamedDatabaseSucceedsBesideAnother(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Always(t, "source-with-two-databases-never-cuts-over", `exit code 1:(?s:.*)"cached": it is in database 2`)
+	cluster, from := startTarget(t), startSource(t)
+	run(t.Context(), from, "SELECT 1", "SET queued 1", "SELECT 2", "SET cached 1", "SELECT 0")
+	mover := cluster.startImport(t, isPrimary, "--from", from.url+"/1", "--into", "1")
+	if mover.Wait() != nil {
+		bug.Errorf("exit code %d:\n%s", mover.ProcessState.ExitCode(), mover.output())
+	}
+	if !strings.Contains(mover.output(), "imported and checked 1 keys") {
+		t.Errorf("the named database was not copied:\n%s", mover.output())
+	}
 }
