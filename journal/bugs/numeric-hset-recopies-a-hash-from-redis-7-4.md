@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** Such an `HSET` may have been an `HINCRBYFLOAT` that kept a lifetime, so each round copied the hash.
 
-**Fix.** The import repeats the `HSET`, notes the hash, and copies it before the last check. It does so only for 7.4.0 to 7.4.6, since 7.4.7 sends the lifetime.
+**Fix.** The import repeats the `HSET`, notes the hash, and copies it before the last check. It does so only for 7.4.0 to 7.4.6, since 7.4.7 sends the lifetime, and for 8.0.0 to 8.0.3, which have the same bug by Redis's own tracker. Those were not run.
 Asking `HPEXPIRETIME` for the one field would be cheaper, but needs a right that the manual's user lacks.
 
 **Test.** `TestAnHSETThatMayHaveKeptALifetimeHasItsHashCopiedOnlyAtTheEnd`.

@@ -13,4 +13,4 @@ Ending the entry behind each script would give `UNAVAILABLE` to all. It was not 
 
 **Test.** `TestNoWriteSucceedsBehindAScriptWhoseMessageIsInDoubt`.
 
-**Cost.** In such an outage, those writes' own replies are lost, as is the value of a plain `LPOP` among them.
+**Cost.** In such an outage, those writes' own replies are lost. A second reader saw that this lost the value of a plain `LPOP` or `GETDEL`, so those now stay out of the entry too. A script that pops still shares it.

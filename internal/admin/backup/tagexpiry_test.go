@@ -52,9 +52,9 @@ func timeOf(t *testing.T, c *Cluster) shard.WallTime {
 }
 
 // expire gives fields of a hash, or else the key, a short life, and waits for its end. The plan takes that for
-// what it had listed, so only the expiry follows its list.
-func expire(t *testing.T, c *Cluster, p *TagPlan, key string, fields ...command.Member) {
-	at := timeOf(t, c) + 500
+// what it had listed, so only the expiry follows its list. It reports false if the life was over before that write had an answer.
+func expire(t *testing.T, c *Cluster, p *TagPlan, life shard.WallTime, key string, fields ...command.Member) bool {
+	at := timeOf(t, c) + life
 	op := expiryOp([]byte(key), at)
 	for i := range fields {
 		fields[i].ExpiresAt = at
@@ -63,13 +63,14 @@ func expire(t *testing.T, c *Cluster, p *TagPlan, key string, fields ...command.
 	position, err := c.commit(t.Context(), []shard.Op{op})
 	must(t, err)
 	if timeOf(t, c) >= at {
-		t.Skip("the machine stalled, so the write itself may have deleted the key")
+		return false
 	}
 	p.listedAt, p.versions[key] = position, position
 	awaitThat(t, "the expiry is logged", func() bool {
 		rows, _, err := c.get(t.Context(), 0, []byte(key))
 		return err == nil && (len(rows) == 0 || rows[0].Version != position)
 	})
+	return true
 }
 
 func TestPuttingATagBackTakesNoExpiryForAWrite(t *testing.T) {
@@ -84,13 +85,16 @@ func TestPuttingATagBackTakesNoExpiryForAWrite(t *testing.T) {
 		"a field of a hash": {"{u}hash", []command.Member{{Name: []byte("brief")}}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			plan := saveThenReplace(t, c,
-				[]item{text("saved"), numbered("{u}hash", shard.TypeHash, 0, 3000, 1000)},
-				[]item{text("live"), numbered("{u}hash", shard.TypeHash, 1, 3000, 1000)})
-			listed := plan()
-			expire(t, c, listed, test.key, test.fields...)
-			must(t, listed.Apply(t.Context()))
-			wantNothingLeft(t, plan())
+			for life := shard.WallTime(500); ; life *= 4 { // Only the set-up is repeated, if the machine has stalled in it.
+				plan := saveThenReplace(t, c,
+					[]item{text("saved"), numbered("{u}hash", shard.TypeHash, 0, 3000, 1000)},
+					[]item{text("live"), numbered("{u}hash", shard.TypeHash, 1, 3000, 1000)})
+				if listed := plan(); expire(t, c, listed, life, test.key, test.fields...) {
+					must(t, listed.Apply(t.Context()))
+					wantNothingLeft(t, plan())
+					return
+				}
+			}
 		})
 	}
 }

@@ -48,8 +48,11 @@ func (f *follower) conclude(ctx context.Context) error {
 	if f.late.write != nil || f.late.deletions > 0 {
 		f.changedLate.Add(int64(len(f.recent.newer)))
 	}
+	if !f.cutsOver && err != nil {
+		return err
+	}
 	if !f.cutsOver { // Its writers may have gone on during the check.
-		return cmp.Or(err, f.restoreLifetimes(ctx))
+		return f.restoreLifetimes(ctx)
 	}
 	written := f.checkUnwritten(ctx)
 	if written != nil && evicting {

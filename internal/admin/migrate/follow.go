@@ -36,12 +36,12 @@ type follower struct {
 	removals fieldRemovals
 
 	uncounted uncountedGroups
-	// sendsSumsAsHSET is true of the earlyRedis74, which send HINCRBYFLOAT as an HSET. Here that ends the field's lifetime.
+	// sendsSumsAsHSET is true of the first releases of Redis 7.4 and 8.0, which send HINCRBYFLOAT as an HSET. Here that ends the field's lifetime.
 	sendsSumsAsHSET bool
 	inDoubt         map[string]struct{} // The hashes in which a field may have lost its lifetime so.
 }
 
-var earlyRedis74 = regexp.MustCompile(`^7\.4\.[0-6]$`)
+var sumsAsHSETVersions = regexp.MustCompile(`^(7\.4\.[0-6]|8\.0\.[0-3])$`)
 
 func (j *job) newFollower(p primary) *follower {
 	const parsedAhead = 64
@@ -64,7 +64,7 @@ func (f *follower) run(ctx context.Context, stop <-chan struct{}) error {
 	if err != nil {
 		return err
 	}
-	f.sendsSumsAsHSET = earlyRedis74.MatchString(infoIn(about)["redis_version"])
+	f.sendsSumsAsHSET = sumsAsHSETVersions.MatchString(infoIn(about)["redis_version"])
 	var files [2]*os.File
 	for i := range files {
 		if files[i], err = namelessFile(); err != nil {

@@ -1,3 +1,6 @@
+// Virtual time is not run under the race detector: see virtual_test.go.
+//go:build !race
+
 package route
 
 import (

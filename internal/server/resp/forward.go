@@ -50,6 +50,14 @@ func (j *job) mayForward() bool {
 	return false
 }
 
+// takesValues reports that the job's reply may be the only copy of what it removes, as that of LPOP or GETDEL is.
+func (j *job) takesValues() bool {
+	return slices.ContainsFunc(j.step.ops, func(op shard.Op) bool {
+		c := command.Of(&op)
+		return op.Kind == shard.OpRead || c != nil && c.Has(command.Pops)
+	})
+}
+
 // awaitMessages keeps the order within each shard. A job that may publish to any does not run beside the jobs of another.
 func (c *conn) awaitMessages(j *job) {
 	if m := c.flow.mix.with(j); m.spread && m.forwards {

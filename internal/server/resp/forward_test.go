@@ -86,6 +86,10 @@ func TestNoWriteSucceedsBehindAScriptWhoseMessageIsInDoubt(t *testing.T) {
 		c.playAtOnce("INCR before => :1\n" + script + "\nINCR behind => -UN...")
 		time.Sleep(time.Second)
 		c.playAtOnce(script + "\nBLPOP q 0 => -UNAVAILABLE...\nLLEN q => :1")
+		time.Sleep(time.Second)
+		c.playAtOnce(script + "\nLPOP q => -UNAVAILABLE...\nLLEN q => :1")
+		time.Sleep(time.Second)
+		c.playAtOnce(script + "\nGETDEL before => -UNAVAILABLE...\nGET before => '1'")
 	})
 }
 

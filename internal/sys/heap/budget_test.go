@@ -32,8 +32,10 @@ func TestNoisySamplesRaiseNoLimit(t *testing.T) {
 func TestABurstBorrowsOnlyWhatTheCachesLeave(t *testing.T) {
 	const unmanaged = 60 * mib
 	b, now, usual := smallNode()
-	if limit, _ := b.judge(usage{live: 174 * mib, unmanaged: unmanaged}, now); limit <= usual || limit+unmanaged > b.bytes {
-		t.Errorf("the limit is %d MiB", limit/mib)
+	burst := usage{live: 174 * mib, unmanaged: unmanaged}
+	b.judge(burst, now)
+	if limit, short := b.judge(burst, now); limit <= usual || limit+unmanaged > b.bytes || !short {
+		t.Errorf("the limit is %d MiB, and short is %v", limit/mib, short)
 	}
 }
 
@@ -52,7 +54,7 @@ func TestAFewLargeWritesMakeNoSmallNodeShort(t *testing.T) {
 	b, now := &budget{bytes: 128 * mib, unmanaged: 20 * mib}, time.Unix(0, 0)
 	for i := range 100 {
 		now = now.Add(time.Second)
-		if _, short := b.judge(usage{live: 50*mib + int64(i%2)*16*mib}, now); short && i > 10 {
+		if _, short := b.judge(usage{live: 50*mib + int64(min(i%3, 1))*16*mib}, now); short && i > 10 {
 			t.Fatal("it is short")
 		}
 	}
