@@ -27,7 +27,8 @@ type upstream struct {
 	fedAt       shard.Instant // When entries last arrived from the parent.
 	delivered   reach         // By the parent, whether or not it was the first.
 	pace        wire.Pace
-	overdrawn   int // Bytes offered since the disk fell behind.
+	overdrawn   int           // Bytes offered since the disk fell behind.
+	drewAt      shard.Instant // When it last added to overdrawn.
 	standstill  standstill
 	comeback    comeback
 	inflow      inflow

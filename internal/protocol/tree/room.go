@@ -25,9 +25,13 @@ func (b *Branch) spent() bool {
 // out of room, each copy has a small grace, so a hot shard stops and its neighbours do not.
 func (b *Branch) hasRoom(bytes int) bool {
 	if !b.host.State.Backlogged() && !b.spent() {
-		b.overdrawn = 0
+		b.overdrawn, b.node.roomAt = 0, b.host.Now
 		return true
 	}
+	if b.drewAt < b.node.roomAt { // The disk has caught up since, though this copy was sent nothing then.
+		b.overdrawn = 0
+	}
+	b.drewAt = b.host.Now
 	b.overdrawn += bytes
 	return !b.pastGrace()
 }
