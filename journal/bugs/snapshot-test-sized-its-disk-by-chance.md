@@ -8,3 +8,5 @@ Status: fixed.
 My first guesses were that the follower had caught up from the log, and then that it still held all of its own. Its counters and the folder's sizes ruled both out.
 
 **Fix.** The disk has room for one and a half copies beside the folder's fixed files. That is less than before, and the checks are unchanged. It passed 12 runs of 12.
+
+**The same mistake elsewhere.** `TestASnapshotThatDoesNotFitWaitsForRoom` sized its disk the same way, and failed once in CI. Both tests now use one helper. It passed 8 runs of 8.

@@ -189,9 +189,7 @@ func TestASnapshotTakesTheRoomOfTheOldCopyIfItFitsOnlyThere(t *testing.T) {
 	s.awaitSameValue(node, fmt.Sprint(4*data-1))
 	node.Terminate()
 	s.store(data)
-	// The disk has room for a copy and a half. The log and an unfinished compaction do not count, since the node frees those.
-	used := func(part string) int64 { return fault.UsedBytes(filepath.Join(node.Dir, part)) }
-	noError(t, errors.Join(node.SetFaults(fault.Rules{DiskBytes: used("") - used("log") - used("state") + data<<20*3/2}), node.Restart()))
+	noError(t, errors.Join(node.SetFaults(diskWithRoomFor(node, data+data/2)), node.Restart()))
 	for deadline := time.Now().Add(3 * time.Minute); ; time.Sleep(100 * time.Millisecond) { // It takes four downloads.
 		if status, problem := s.await(node, ""); status.Copies[0].Serving {
 			break
@@ -211,6 +209,13 @@ func TestASnapshotTakesTheRoomOfTheOldCopyIfItFitsOnlyThere(t *testing.T) {
 	}
 }
 
+// diskWithRoomFor sizes a stopped node's disk to hold so many mebibytes of rows. Its log and an
+// unfinished compaction do not count as used, since the node frees those.
+func diskWithRoomFor(node *devcluster.Node, mebibytes int64) fault.Rules {
+	used := func(part string) int64 { return fault.UsedBytes(filepath.Join(node.Dir, part)) }
+	return fault.Rules{DiskBytes: used("") - used("log") - used("state") + mebibytes<<20}
+}
+
 func (s *smallDisks) awaitSameValue(node *devcluster.Node, key string) {
 	other := s.Nodes[(slices.Index(s.Nodes, node)+1)%len(s.Nodes)]
 	awaitDisk(s.t, "the follower has the others' value of "+key, func() bool {
@@ -227,7 +232,7 @@ func TestASnapshotThatDoesNotFitWaitsForRoom(t *testing.T) {
 	s.store(data / 4)
 	node.Terminate()
 	s.store(data)
-	noError(t, errors.Join(node.SetFaults(fault.Rules{DiskBytes: fault.UsedBytes(node.Dir) + data<<20/2}), node.Restart()))
+	noError(t, errors.Join(node.SetFaults(diskWithRoomFor(node, data/4+data/2)), node.Restart()))
 	status, problem := s.await(node, "did not fit")
 	awaitDisk(t, "it stops fetching", func() bool {
 		before := status.Counts.TreeBytes
