@@ -150,7 +150,7 @@ func (e expectation) metBy(ctx context.Context, client *cascade.Client, now func
 		return false, nil
 	case len(got.timed) > 0:
 		return due(e.expiresAt), err
-	case len(e.timed) > 0 && e.members == 0 && got.digest == digest{}: // Its last field has expired.
+	case e.holds == shard.TypeHash && e.members == 0 && got.digest == digest{}: // Its last field has expired, here or at the source.
 		return true, err
 	case got.digest == e.digest && nearly(got.expiresAt, e.expiresAt):
 		return true, err

@@ -113,3 +113,16 @@ func TestTheCheckOfATrimmedStreamComparesWhatItsSourceKeeps(t *testing.T) {
 		}
 	}
 }
+
+// Valkey's COPY of a hash whose fields have all expired leaves a hash without fields.
+func TestTheCheckTakesAHashWithoutFieldsForAnAbsentKey(t *testing.T) {
+	t.Parallel()
+	client := dial(t, startCluster(t))
+	write(t, client, "HSET filled f 1", "SADD set m")
+	for key, want := range map[string]bool{"absent": true, "filled": false, "set": false} {
+		e := expectation{key: key, digest: digest{holds: shard.TypeHash}}
+		if met, err := e.metBy(t.Context(), client, clock.Wall); err != nil || met != want {
+			t.Errorf("for the key %q, the check gave %v: %v", key, met, err)
+		}
+	}
+}
